@@ -15,9 +15,7 @@
 - Tests: this case, and bindings-embedded-python-exit-orders, which the model that fixed it added.
 - Rejected: A late end alone closes an open dataset after HDF5 has shut down. Running the program's handlers early, with
   `__cxa_finalize`, would destroy its objects before those of libraries that refer to them.
-- Remainder: If only a shared library links libreprise_python, the C library's `__cxa_atexit` comes first in the search order.
-  The interpreter then ends before all handlers, and a later call stops with an error that names the remedy.
-  The case bindings-embedded-python-library-late-call shows that, and is expected to fail.
+- Remainder: See bug-bindings-embedded-python-library-late-call.md.
 - Cost: Each `atexit` call walks the list of loaded libraries.
 - Failed attempt: The first replacement crashed programs under ThreadSanitizer, which calls it before its own start is complete.
   It now uses no guarded static variable and no intercepted function for that call.

@@ -1,9 +1,19 @@
 # A branch finds an output that only another branch has written
 
-Case: branches-new-lookup-finds-other-branch, which is expected to fail. Found by a model tester of the part `branches`.
+Cases: branches-new-lookup-finds-other-branch, branches-new-listing-finds-other-branch. Found by a model tester of the part `branches`.
 
 **Symptom.** A branch looks for a file that the first run wrote at a later step without ever looking for it, and reads that content.
 
 **Cause.** The journal records that an output's path was absent only if something has observed the path. So the file counts as an input.
 
-**Fix.** None, and none was tried. It needs a record of every new output path, or the catalog of the other branch.
+**Fix.** Before rank 0 publishes an output at a path that had no original, it appends the hash of the path, the file's modification time, its
+version and the epoch to `created-outputs` in the journal. A view hides such a file if that version is not in the history of its checkpoint.
+A file that the user has edited or replaced has another time, and is an input.
+
+**Rejected.** An `absent` note for each output: it takes an inode, and would hide the user's own file at that path for ever.
+
+**Cost.** One append for each publication. Each path takes 64 to 128 bytes on disk, and 100 bytes in the agent of rank 0, and after a recovery in
+every agent that shares its journal.
+
+**What remains.** The other branch's directories stay visible, and so do its outputs under `--output-location local`, those whose time has changed,
+and all of a finished run whose journal is on another file system and holds no version. The list is not synced.

@@ -1,6 +1,6 @@
 # An output that its task had not closed lacked its data
 
-Cases: connectors-unclosed-output-published-empty, delivery-checkpoint-precedes-open-output, and delivery-checkpoint-precedes-library-buffer, which is still open. Found by a model tester of the part `connectors`.
+Cases: connectors-unclosed-output-published-empty, delivery-checkpoint-precedes-open-output, and delivery-checkpoint-precedes-library-buffer. Found by a model tester of the part `connectors`.
 
 **Symptom.** With `coordinator`, a Fortran task without `CLOSE` left an empty file, with status 0. On a shared file system, the file stayed empty if the
 program was killed after the next checkpoint.
@@ -8,11 +8,13 @@ program was killed after the next checkpoint.
 **Cause.** The file was copied or synced when the task returned, and the buffer was written at the end of the program.
 
 **Fix.** After a task with an output, the Fortran binding closes the unit that has the file open, and the Python binding flushes the file and collects garbage if it is
-open. A file that is still open is an error where it is copied. On a shared file system, its C stream is flushed.
+open. A file that is still open is an error where it is copied. On a shared file system, its C stream is flushed, and so is the
+`std::filebuf` that owns that stream: the preloaded library notes its address at each write, and verifies it before the flush.
 
 **Test.** The first two cases.
 
 **Cost.** A listing of the process's descriptors for each output file.
 
-**What remains.** The runtime cannot flush a `std::ofstream` or an HDF5 file that outlives its task. An error on a shared file system would refuse programs that
+**What remains.** The runtime cannot flush an HDF5 file that outlives its task, a `std::wofstream`, or a `std::ofstream` that is linked statically
+or was moved after its last write. The flush takes no lock of the program. An error on a shared file system would refuse programs that
 are right without a fault, or that only leak an unbuffered descriptor. Waiting for the file to be closed would prevent every checkpoint.

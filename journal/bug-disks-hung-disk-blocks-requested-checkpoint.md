@@ -6,4 +6,7 @@ Case: disks-hung-disk-blocks-requested-checkpoint. Found by a model tester of th
 
 **Cause.** Agents test their disks with a periodic write only if the run has automatic checkpoints.
 
-**Fix.** None yet, and none was tried. The write could also run while a checkpoint waits.
+**Fix.** The program tells its agent before a checkpoint first touches the disk, and heartbeats pass that down the tree. The periodic write runs from then until the
+end of the epoch.
+
+**Rejected.** Writing in every run. One that never takes a checkpoint would restart from the beginning, or wait, because of a disk that it does not need.

@@ -1,6 +1,6 @@
 # Tasks that become long, or take seconds and exchange halos, cost a stop its final checkpoint
 
-Cases: engine-known-type-delays-stop, engine-halo-tasks-delay-stop, and engine-idle-node-delays-stop, which is open. Found by a model tester of the part `engine`.
+Cases: engine-known-type-delays-stop and engine-halo-tasks-delay-stop. Found by a model tester of the part `engine`.
 
 **Symptom.** SIGTERM ended the run after 150 s without a final checkpoint.
 
@@ -38,4 +38,4 @@ A chain of over 4 tasks for each worker that takes over 20 s hides later indepen
 
 **Limit.** The bound is in tasks, not in seconds. No runtime can know that the next task will be long, so one that has issued N tasks ahead waits for N long ones; fragment
 boundaries may not depend on time either. Tasks that jump from microseconds to over a second, or fragments of over 150 s, still cost a stop its final checkpoint.
-So can the jump to 200 ms if some node neither has such tasks nor depends on one, because it is up to three rounds of the skew limit ahead (engine-idle-node-delays-stop).
+So can the jump to 200 ms if some node neither has such tasks nor depends on one, because it is up to three rounds of the skew limit ahead (bug-engine-idle-node-delays-stop.md bounds them).

@@ -8,5 +8,4 @@
   libgfortran keeps its own FLUSH, and the dynamic loader binds to them. The other symbols of libreprise got the version `REPRISE`,
   because a version script cannot mix named and unnamed versions.
 - Failed attempt: The same for the wrappers of WRITE. The preloaded library finds them with `dlsym`, which skips such symbols.
-- Remainder: `call flush()` without a unit, and INQUIRE on a standard unit, still wait for the program's statement.
-  The case fortran-flush-all-print-deadlock shows the former, and is expected to fail.
+- Remainder: INQUIRE on a standard unit still waits for the program's statement.

@@ -12,7 +12,7 @@ makes no call at all.
 **Fix.** Each launch publishes the next position in an atomic variable, and each call into the runtime publishes the oldest unfinished
 task. Another thread sends both with its requests. They are globals, because the thread may outlive the runtime.
 
-**Cost.** One load and one store on the inline path of a launch. It was not measured.
+**Cost.** One load and one store on the inline path of a launch. journal/cost-of-0.5.0.md has the measurement.
 
 **Rejected.** Another thread cannot count the unreleased launches itself, because the issuing thread may free their fragment. A stop whenever a
 task opens a mapped file would refuse programs that wait for their tasks.

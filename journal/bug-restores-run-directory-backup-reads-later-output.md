@@ -15,6 +15,4 @@ counts as lost, so a read stops the run and names it.
 **Rejected.** Comparing times: an equal copy has a later one, and so has an output that was published again with equal content. Hashing
 whole outputs: every byte would pass through rank 0.
 
-**What stays undetected.** A difference outside the samples, an output whose slot a later one has taken, and one outside the working directory.
-
-**Cost.** For each publication, rank 0 reads up to 12 KiB of a file, or of a few members of a store, and replaces a symbolic link.
+**Later.** [Hashes of whole outputs](bug-restores-live-backup-mixes-times.md) have replaced the samples.

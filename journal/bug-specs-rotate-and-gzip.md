@@ -8,5 +8,7 @@
   directory. The extra link outlasts the run.
 - Cause, as the tester read it: src/files/server/version_journal.cpp:331 keeps the version as a hard link in `file-versions/`, and
   src/files/preload/attribute_calls.cpp:34-42 does not hide that link.
-- Fix: none yet. The cases are expected to fail. Two designs were considered and not built. A copy in place of the link would make the
-  rename of a large log or directory copy all of it. Hiding the link in `fstat` needs a new request, and does not help after the run.
+- Fix: the `stat` functions report at most the link count that the original had, unless the program has linked it. For a descriptor of a file
+  with several links, that takes a request.
+- Rejected: a copy in place of the link, which would make the rename of a large log or directory copy all of it.
+- Not covered: after the run, the file has the second link until the run directory is removed or overwritten.

@@ -8,4 +8,5 @@
   did not end within 60 s.
 - Cause, as the tester read it: each replacement makes the process call `find_replacement`, which lists and stats all its
   descriptors (src/files/server/copied_files.cpp:138-140).
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- Fix: the process finds the descriptors of a replaced file in its own table, with no system call. The table now also has inherited and
+  received descriptors, and those of `freopen`. The server lists descriptors only for a process that is over four replacements behind.

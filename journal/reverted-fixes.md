@@ -1,7 +1,6 @@
-# Fixes that were reverted before their failures were diagnosed
+# Fixes that were reverted by mistake
 
-Commit cd85541 has these fixes, with their cases and journal entries: `git log a79c7a1..cd85541`. Most of them ran in CI together, where
-branches-kept-descriptor-races-between-workers timed out. The sanitizer stages failed on a full disk. The commit at fault was not
-isolated. Only the fixes of busy filters and of containers without `/proc` stayed.
+Commit 44b7fa0 reverted 16 commits after they had failed in CI together. That was a wrong guess, and they are restored. The one failure of the
+release stage, branches-kept-descriptor-races-between-workers, also occurs without them, and the sanitizer stages had failed on a full disk.
 
-A model tester of the part `archives` found the `archives-*` cases of that commit, which are open.
+One of them stays out. Synchronous launches in a direct start would fix context-direct-start, but Python.ModuleWorksInOneProcess then fails.

@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -144,6 +145,54 @@ StandardUnit* find_written_unit(const FortranStatement& statement) {
   return (statement.flags & internal_unit_flag) == 0 ? find_standard_unit(statement.unit) : nullptr;
 }
 
+/// Replaces a task's flush() of all units, which would wait for the lock of each unit with an unfinished statement.
+class WrittenUnits {
+ public:
+  void begin_statement(const FortranStatement& statement) {
+    if (!is_flushable(statement)) return;
+    const std::scoped_lock lock(mutex_);
+    ++units_[statement.unit].statement_count;
+  }
+
+  void end_statement(const FortranStatement& statement) {
+    if (!is_flushable(statement)) return;
+    const std::scoped_lock lock(mutex_);
+    UnitState& state = units_[statement.unit];
+    --state.statement_count;
+    if (state.needs_flush) flush_or_defer(statement.unit, state);
+  }
+
+  void flush_units() {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [number, state] : units_) flush_or_defer(number, state);
+  }
+
+ private:
+  struct UnitState {
+    int statement_count = 0;
+    bool needs_flush = false;
+  };
+
+  /// libgfortran's flush() omits the negative numbers of NEWUNIT too.
+  static bool is_flushable(const FortranStatement& statement) {
+    return (statement.flags & internal_unit_flag) == 0 && statement.unit >= 0;
+  }
+
+  static void flush_or_defer(std::int32_t number, UnitState& state) {
+    state.needs_flush = state.statement_count != 0;
+    if (!state.needs_flush) get_library().flush_unit(&number);
+  }
+
+  std::mutex mutex_;
+  std::map<std::int32_t, UnitState> units_;
+};
+
+/// Never destroyed, since exit handlers may print.
+WrittenUnits& get_written_units() {
+  static auto* const units = new WrittenUnits;
+  return *units;
+}
+
 /// Calls `flush`, which flushes the unit `*number`. This may replace that number.
 template <class Number, class Flush>
 void flush_numbered_unit(Number* number, const Flush& flush) {
@@ -158,7 +207,7 @@ void flush_numbered_unit(Number* number, const Flush& flush) {
 
 template <class Number>
 void call_flush(void (*flush)(Number*), const Number* unit) {
-  if (unit == nullptr) return flush(nullptr);
+  if (unit == nullptr) return can_wait_for_tasks() ? flush(nullptr) : get_written_units().flush_units();
   Number number = *unit;
   flush_numbered_unit(&number, [&] { flush(&number); });
 }
@@ -181,12 +230,14 @@ extern "C" {
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 void _gfortran_st_write(FortranStatement* statement) {
   if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
+  get_written_units().begin_statement(*statement);
   get_library().start_write(statement);
 }
 
 void _gfortran_st_write_done(FortranStatement* statement) {
   const FortranStatement header = *statement;
   get_library().finish_write(statement);
+  get_written_units().end_statement(header);
   if (StandardUnit* unit = find_written_unit(header)) unit->end_statement(header.unit);
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)

@@ -26,6 +26,7 @@ namespace {
 namespace py = pybind11;
 
 using ExitFunction = void (*)(void*);
+using RegisterFunction = int (*)(ExitFunction, void*, void*);
 
 struct ExitHandler {
   ExitFunction function;
@@ -36,7 +37,7 @@ struct ExitHandler {
 enum class Stage : std::uint8_t { not_started, running, exiting, finalized };
 
 std::atomic<Stage> stage = Stage::not_started;
-/// False if the C library precedes this library in the search order of symbols, so that no handler can be postponed.
+/// False if the first __cxa_atexit in the search order is that of the C library, so that no handler can be postponed.
 std::atomic<bool> is_interposed = false;
 pid_t owner_pid = 0;
 PyThreadState* first_thread_state = nullptr;
@@ -105,13 +106,6 @@ bool may_python_need(ExitFunction function) {
          is_in_data_library(function);
 }
 
-int register_with_libc(ExitFunction function, void* argument, void* library) {
-  // ThreadSanitizer calls this before it can handle the guard of a static variable.
-  static constinit std::atomic<void*> address = nullptr;
-  if (address == nullptr) address = dlsym(RTLD_NEXT, "__cxa_atexit");
-  return reinterpret_cast<decltype(&register_with_libc)>(address.load())(function, argument, library);
-}
-
 /// exit() destroys it before the thread-local object that finishes the runtime, and before it calls any handler.
 struct MainThreadExit {
   MainThreadExit() = default;
@@ -166,10 +160,12 @@ bool is_finalized() { return stage == Stage::finalized; }
 
 }  // namespace reprise::python
 
-// NOLINTNEXTLINE(*-identifier-naming,*-reserved-identifier)
-extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*function)(void*), void* argument,
-                                                           void* library) noexcept {
-  using namespace reprise::python;
+using namespace reprise::python;
+
+/// The __cxa_atexit of the preloaded library calls this too. A handler that is wrapped twice keeps its order.
+extern "C" [[gnu::visibility("default")]] int reprise_register_exit_handler(RegisterFunction register_with_libc,
+                                                                            ExitFunction function, void* argument,
+                                                                            void* library) {
   is_interposed = true;
   // Only the executable and the runtime of a sanitizer, which may be starting, pass no library.
   if (library == nullptr || !may_python_need(function)) return register_with_libc(function, argument, library);
@@ -177,4 +173,13 @@ extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*function)(void
   const int result = handler != nullptr ? register_with_libc(call_or_postpone_handler, handler, library) : -1;
   // Whichever thread calls exit(), this precedes the handler.
   return result != 0 ? result : register_with_libc(begin_exit, nullptr, &__dso_handle);
+}
+
+// NOLINTNEXTLINE(*-identifier-naming,*-reserved-identifier)
+extern "C" [[gnu::visibility("default")]] int __cxa_atexit(ExitFunction function, void* argument,
+                                                           void* library) noexcept {
+  // ThreadSanitizer calls this before it can handle the guard of a static variable.
+  static constinit std::atomic<void*> address = nullptr;
+  if (address == nullptr) address = dlsym(RTLD_NEXT, "__cxa_atexit");
+  return reprise_register_exit_handler(reinterpret_cast<RegisterFunction>(address.load()), function, argument, library);
 }

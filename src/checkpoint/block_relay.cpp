@@ -27,13 +27,6 @@ Reply BlockRelay::fetch_block(std::span<const StoragePeer> peers, const Pack& pa
   return reply;
 }
 
-Reply BlockRelay::forward_request(std::span<const StoragePeer> peers, NodeId server_id, std::string_view frame) {
-  const auto server = std::ranges::find(peers, server_id, &StoragePeer::id);
-  if (server == peers.end()) return {false, "not running"};
-  const Request request = decode_request(frame);
-  return channel_.call(*server, request, frame);
-}
-
 void BlockRelay::clear_cache() {
   cache_.clear();
   cached_bytes_ = 0;
@@ -41,15 +34,14 @@ void BlockRelay::clear_cache() {
 
 Reply BlockRelay::fetch_uncached_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block) {
   const Request request{.operation = Operation::read_blocks, .pack = pack, .blocks = {block}};
-  const auto is_valid = [&](const StoragePeer&, std::string_view bytes) {
-    return matches_blocks(bytes, request.blocks);
-  };
+  const auto is_valid = [&](std::string_view bytes) { return matches_blocks(bytes, request.blocks); };
   const auto self = std::find_if(peers.begin(), peers.end(), [&](const auto& peer) { return peer.id == self_; });
-  if (self == peers.begin() || self == peers.end()) return channel_.search_copies(peers, self_, request, is_valid);
+  if (self == peers.begin() || self == peers.end())
+    return channel_.search_copies(peers, self_, request, is_valid, peers);
 
   const StoragePeer& parent = peers[static_cast<std::size_t>(self - peers.begin() - 1) / relay_fan_out];
   Reply relayed = channel_.call(parent, {.operation = Operation::relay_block, .pack = pack, .blocks = {block}});
-  if (relayed.is_success && is_valid(parent, relayed.data)) return relayed;
+  if (relayed.is_success && is_valid(relayed.data)) return relayed;
 
   // Only the root asks every node: otherwise the search for a lost pack would be all-to-all.
   std::vector<StoragePeer> holders;

@@ -18,8 +18,6 @@ class BlockRelay {
 
   /// `peers` defines the tree, and must have the same order on all servers.
   Reply fetch_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block);
-  /// Executes Operation::forward.
-  Reply forward_request(std::span<const StoragePeer> peers, NodeId server_id, std::string_view frame);
   void clear_cache();
   void cancel() { channel_.cancel(); }
   void set_interrupted(bool is_interrupted) { channel_.set_interrupted(is_interrupted); }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <map>
+
 #include "checkpoint/format.hpp"
 #include "reprise/error.hpp"
 
@@ -38,10 +40,12 @@ std::string get_checkpoint_name(const CheckpointId& id) {
 
 std::vector<std::string> list_checkpoint_names(const CommitRecord& record) {
   std::vector<std::string> names;
+  std::map<std::string, int> name_counts;
   bool has_final = false;
   for (CheckpointId id : list_checkpoints(record)) {
     if (is_final(id.kind) && std::exchange(has_final, true)) id.kind = CheckpointKind::automatic;
-    names.push_back(get_checkpoint_name(id));
+    std::string& name = names.emplace_back(get_checkpoint_name(id));
+    if (const int count = ++name_counts[name]; count > 1) name += fmt::format("-{}", count);
   }
   return names;
 }

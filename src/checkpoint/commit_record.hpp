@@ -31,7 +31,7 @@ struct CheckpointChoice {
 std::vector<CheckpointId> list_checkpoints(const CommitRecord& record);
 /// The name that the program gave it, or else "final" or "task-COUNT".
 std::string get_checkpoint_name(const CheckpointId& id);
-/// The names for list_checkpoints(). Only the newest final checkpoint is called "final".
+/// The names for list_checkpoints(). Only the newest final checkpoint is called "final". A repeated name gets a suffix.
 std::vector<std::string> list_checkpoint_names(const CommitRecord& record);
 /// Returns the index of the first checkpoint called `name`, or 0 if that is empty. Throws Error if there is none.
 std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name);

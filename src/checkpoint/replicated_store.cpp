@@ -267,16 +267,17 @@ bool ReplicatedStore::is_released(const Pack& pack) {
 Reply ReplicatedStore::download_pack(const Pack& pack) {
   std::string content;
   Request request{.operation = Operation::read_chunk, .pack = pack};
-  Reply reply = channel_.search_copies(get_peers(), get_self().id, request,
-                                       [&](const StoragePeer& server, std::string_view first_chunk) {
-                                         content = first_chunk;
-                                         for (Request next = request; (next.index = content.size()) < pack.size;) {
-                                           const Reply chunk = channel_.call(server, next);
-                                           if (!chunk.is_success || chunk.data.empty()) return false;
-                                           content += chunk.data;
-                                         }
-                                         return compute_checksum(content) == pack.checksum;
-                                       });
+  const std::vector<StoragePeer>& peers = get_peers();
+  const auto is_valid = [&](std::string_view first_chunk) {
+    content = first_chunk;
+    for (Request next = request; (next.index = content.size()) < pack.size;) {
+      const Reply chunk = channel_.call_source(next);
+      if (!chunk.is_success || chunk.data.empty()) return false;
+      content += chunk.data;
+    }
+    return compute_checksum(content) == pack.checksum;
+  };
+  Reply reply = channel_.search_copies(peers, get_self().id, request, is_valid, peers);
   if (reply.is_success) reply.data = std::move(content);
   return reply;
 }
@@ -313,11 +314,11 @@ void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block>
       // Directories move only between epochs.
       const auto servers = request.pack.id.epoch == options_.epoch ? list_holders({&request.pack, 1}) : get_peers();
       std::string content;
-      Reply reply =
-          channel_.search_copies(servers, get_self().id, request, [&](const StoragePeer&, std::string_view data) {
-            content = should_compress_ ? decompress_data(data) : std::string(data);
-            return matches_blocks(content, batch);
-          });
+      const auto is_valid = [&](std::string_view data) {
+        content = should_compress_ ? decompress_data(data) : std::string(data);
+        return matches_blocks(content, batch);
+      };
+      Reply reply = channel_.search_copies(servers, get_self().id, request, is_valid, peers_);
       if (reply.is_success) reply.data = std::move(content);
       return reply;
     });

@@ -41,6 +41,7 @@ struct StorageServerOptions {
   /// The `directory` of nodes that no agent represents, as after resuming a local run on fewer nodes. They receive no
   /// new copies. Pass them to every server of the machine.
   std::vector<Path> extra_directories;
+  std::vector<StoragePeer> all_nodes{};  ///< By id, whether or not they are in the epoch.
 };
 
 /// Serves copies on background threads until it is destroyed. Thread-safe, and no call blocks.

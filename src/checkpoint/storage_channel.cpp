@@ -129,8 +129,35 @@ Reply StorageChannel::call(const StoragePeer& server, const Request& request, st
   return std::move(call_all({&server, 1}, request, data).front());
 }
 
+Reply StorageChannel::call_source(const Request& request) {
+  if (!source_route_.holder) return call(source_route_.server, request);
+  return call(source_route_.server, {.operation = Operation::forward, .index = *source_route_.holder},
+              encode_request(request));
+}
+
+Reply StorageChannel::read_copy(const Route& route, const Request& request, const ReplyValidator& is_valid) {
+  source_route_ = route;
+  Reply reply = call_source(request);
+  if (reply.is_success && !is_valid(reply.data)) return {false, "checksum mismatch"};
+  return reply;
+}
+
+std::vector<NodeId> StorageChannel::list_unreachable_holders(std::span<const StoragePeer> peers,
+                                                             const Pack& pack) const {
+  std::vector<NodeId> holders;
+  std::ranges::copy_if(pack.holders, std::back_inserter(holders), [&](NodeId id) {
+    return is_avoided(id) || std::ranges::count(peers, id, &StoragePeer::id) == 0;
+  });
+  return holders;
+}
+
 Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
-                                    const ReplyValidator& is_valid) {
+                                    const ReplyValidator& is_valid, std::span<const StoragePeer> forwarders) {
+  if (forwarded_route_ &&
+      std::ranges::count(list_unreachable_holders(peers, request.pack), forwarded_route_->holder) != 0) {
+    if (Reply reply = read_copy(*forwarded_route_, request, is_valid); reply.is_success) return reply;
+    forwarded_route_.reset();
+  }
   std::map<NodeId, std::string> holder_states;
   for (const NodeId holder : request.pack.holders) holder_states[holder] = "not running";
   const auto get_rank = [&](NodeId id) {
@@ -142,13 +169,24 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
     for (std::size_t index = 0; index < peers.size(); ++index) {
       const StoragePeer& peer = peers[(index + self) % peers.size()];
       if (get_rank(peer.id) != rank) continue;
-      Reply reply = call(peer, request);
-      if (reply.is_success && is_valid(peer, reply.data)) {
+      Reply reply = read_copy({peer}, request, is_valid);
+      if (reply.is_success) {
         last_source_ = peer.id;
         return reply;
       }
-      if (holder_states.contains(peer.id)) holder_states[peer.id] = reply.is_success ? "checksum mismatch" : reply.data;
+      if (holder_states.contains(peer.id)) holder_states[peer.id] = reply.data;
     }
+  }
+  const std::vector<NodeId> holders = list_unreachable_holders(peers, request.pack);
+  if (const Duration start_time = clock_.get_time();
+      !holders.empty() && !forwarders.empty() && start_time >= next_forwarding_time_) {
+    const Route route{forwarders[route_generator_() % forwarders.size()], holders[route_generator_() % holders.size()]};
+    if (Reply reply = read_copy(route, request, is_valid); reply.is_success) {
+      forwarded_route_ = route;
+      return reply;
+    }
+    // Timeouts for lost holders take at most half of the thread's time, so its other requests do not queue up.
+    next_forwarding_time_ = 2 * clock_.get_time() - start_time;
   }
   std::string message =
       fmt::format("no running node has an intact copy of checkpoint file {}", format_file_name(request.pack));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <random>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -28,7 +29,7 @@ struct FailoverOptions {
 /// Blocking requests to storage servers, for one thread. Only cancel() and set_interrupted() are thread-safe.
 class StorageChannel {
  public:
-  using ReplyValidator = std::function<bool(const StoragePeer& server, std::string_view data)>;
+  using ReplyValidator = std::function<bool(std::string_view data)>;
 
   StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout,
                  FailoverOptions failover = {});
@@ -39,9 +40,12 @@ class StorageChannel {
   Reply call(const StoragePeer& server, const Request& request, std::string_view data = {});
   /// Sends a read of `request.pack` to one of `peers` after another, until a reply passes `is_valid`: first the node
   /// `self` if it is a likely source, then the pack's holders, then all others, since directories may have moved
-  /// between nodes. A failed reply names the pack and the state of each holder.
+  /// between nodes. Last, one of `forwarders` asks one holder that is not among `peers` or does not answer; repeated
+  /// calls try all such routes. A failed reply names the pack and the state of each holder.
   Reply search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
-                      const ReplyValidator& is_valid);
+                      const ReplyValidator& is_valid, std::span<const StoragePeer> forwarders = {});
+  /// Sends a further read to the server whose reply a ReplyValidator is given, on the same route.
+  Reply call_source(const Request& request);
   /// Whether the server was recently slow or unreachable. Use it only if no other one will do.
   [[nodiscard]] bool is_avoided(NodeId id) const;
 
@@ -57,6 +61,16 @@ class StorageChannel {
   void set_forwarder(NodeId server_id, const StoragePeer& forwarder) { forwarders_[server_id] = forwarder; }
 
  private:
+  struct Route {
+    StoragePeer server;
+    std::optional<NodeId> holder{};  ///< Set if `server` forwards the request to this node.
+  };
+
+  /// Fails unless the reply passes `is_valid`.
+  Reply read_copy(const Route& route, const Request& request, const ReplyValidator& is_valid);
+  /// The holders of `pack` that are not among `peers`, or are avoided.
+  [[nodiscard]] std::vector<NodeId> list_unreachable_holders(std::span<const StoragePeer> peers,
+                                                             const Pack& pack) const;
   std::vector<Reply> call_directly(std::span<const StoragePeer> servers, const Request& request, std::string_view data);
   [[nodiscard]] Duration get_timeout(NodeId server_id, Operation operation) const;
   void avoid_server(NodeId id);
@@ -73,7 +87,11 @@ class StorageChannel {
   std::map<NodeId, std::string> unreachable_servers_;
   std::map<NodeId, StoragePeer> forwarders_;
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
-  std::optional<NodeId> last_source_;  ///< The node at which search_copies() last succeeded.
+  std::optional<NodeId> last_source_;     ///< The node at which search_copies() last succeeded.
+  Route source_route_;                    ///< Of the latest read_copy().
+  std::optional<Route> forwarded_route_;  ///< Set if the latest forwarded read has succeeded.
+  Duration next_forwarding_time_{0};
+  std::minstd_rand route_generator_{failover_.self + 1};
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_interrupted_ = false;
 };

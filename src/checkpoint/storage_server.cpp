@@ -1,5 +1,5 @@
 // One thread serves requests from the local disk. A second one does the work that waits for other servers (relaying
-// and garbage collection), so that two servers never wait for each other.
+// and garbage collection), and a third forwards requests, so that two servers never wait for each other.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,6 +15,7 @@
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/referenced_packs.hpp"
 #include "checkpoint/release_marker.hpp"
+#include "checkpoint/request_forwarder.hpp"
 #include "checkpoint/storage.hpp"
 #include "checkpoint/temporary_files.hpp"
 
@@ -32,12 +33,15 @@ class Server final : public StorageServer {
         monitor_(platform.create_monitor()),
         relay_(platform, options_.credentials, options_.id, [this](NodeId id) { return is_live(id); }),
         relay_jobs_(platform, [](const std::exception&) { /* The next acknowledgement repeats the collection. */ }),
+        forwarder_(platform, options_, [this](NodeId id) { return is_live(id); }),
+        forwarding_jobs_(platform, [](const std::exception&) { /* The request is malformed, and times out. */ }),
         thread_(platform.start_thread([this] { serve_requests(); })) {}
 
   ~Server() override {
     is_stopping_ = true;
     endpoint_.wake();
     relay_.cancel();
+    forwarder_.cancel();
   }
 
   void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) override {
@@ -111,9 +115,10 @@ class Server final : public StorageServer {
         });
         return std::nullopt;
       case Operation::forward:
-        relay_jobs_.submit_job([this, connection, server_id = request.index, frame = std::string(data)] {
-          queue_reply(connection, relay_.forward_request(*begin_relay_job(), server_id, frame));
-        });
+        forwarding_jobs_.submit_job(
+            [this, connection, server_id = request.index, frame = std::string(data), arrival_time = clock_.get_time()] {
+              queue_reply(connection, forwarder_.forward_request(*get_peers(), server_id, frame, arrival_time));
+            });
         return std::nullopt;
       case Operation::list_peers: {
         std::vector<PeerEntry> entries;
@@ -330,6 +335,9 @@ class Server final : public StorageServer {
   ReferencedPacks referenced_packs_;
   BlockRelay relay_;
   JobQueue relay_jobs_;
+
+  RequestForwarder forwarder_;
+  JobQueue forwarding_jobs_;
   std::unique_ptr<Thread> thread_;
 };
 

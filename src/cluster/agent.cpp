@@ -147,9 +147,7 @@ class Agent {
     node_.timeout.handle_tick();
     node_.standbys.handle_tick();
     // A disk that hangs or fails prevents the next commit, which would otherwise be the next write.
-    const bool has_checkpoints = config_.is_checkpoint_interval_adaptive || config_.checkpoint_interval.count() != 0;
-    if (node_.state_file.handle_tick() && find_membership() != nullptr && has_checkpoints)
-      find_membership()->member.test_disk();
+    if (node_.state_file.handle_tick() && find_membership() != nullptr) find_membership()->member.test_disk();
     const std::string error = node_.state_file.get_error();
     if (!error.empty() && state_error_.empty()) {
       node_.log(fmt::format("{} is unavailable until it can write: {}", node_.describe(config_.id), error));

@@ -51,7 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_a
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
-                                   task_position, heartbeat_delay, run_time)
+                                   task_position, heartbeat_delay, run_time, has_checkpoints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
                                    failed_metadata_store_members, storage_status, storage_progress, is_all_standing_by,

@@ -186,6 +186,7 @@ void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   parent_heartbeat_time_ = heartbeat.time;
   node_.advance_run_time(heartbeat.run_time);
   run_heartbeat_delay_ = heartbeat.heartbeat_delay;
+  has_checkpoints_ |= heartbeat.has_checkpoints;
   node_.state.printed_line_count = heartbeat.printed_line_count;
   node_.state.task_position = heartbeat.task_position;
   const bool has_printed =
@@ -289,7 +290,7 @@ void EpochMember::forward_failure(const Failure& failure) {
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
   node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
                                               printed_line_count_, node_.state.task_position, run_heartbeat_delay_,
-                                              node_.get_run_time().value_or(Duration::zero())});
+                                              node_.get_run_time().value_or(Duration::zero()), has_checkpoints_});
 }
 
 void EpochMember::end_silence(Silence& silence) {
@@ -365,6 +366,8 @@ void EpochMember::process_events() {
          (parent_ || !root_observer_->is_output_blocked())) {
     const auto event = program_->take_event();
     if (!event) break;
+    if (const auto* message = std::get_if<ProgramMessage>(&*event))
+      has_checkpoints_ |= std::holds_alternative<CheckpointStart>(*message);
     if (!parent_) root_observer_->handle_program_event(*event);
     if (!std::holds_alternative<ProgramExit>(*event) || !parent_ || node_.config.has_launcher) continue;
     for (const auto& [name, diagnostics] : program_->get_diagnostics()) {

@@ -39,8 +39,10 @@ class EpochMember {
   void handle_lost_peer(NodeId peer);
   /// The member fails if the write does.
   void save_state();
-  /// This node fails unless its disk accepts a write.
-  void test_disk() { state_version_ = node_.state_file.repeat_write(); }
+  /// If the epoch has checkpoints, this node fails unless its disk accepts a write.
+  void test_disk() {
+    if (has_checkpoints_) state_version_ = node_.state_file.repeat_write();
+  }
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Call after every event.
@@ -121,6 +123,8 @@ class EpochMember {
   std::uint64_t saved_sequence_ = 0;
   std::uint64_t state_version_ = 0;  ///< The version of the state file that holds `state_.checkpoint`.
   std::uint64_t acknowledged_position_ = 0;
+  /// See Heartbeat.
+  bool has_checkpoints_ = node_.config.is_checkpoint_interval_adaptive || node_.config.checkpoint_interval.count() != 0;
   bool is_end_relayed_ = false;
   std::optional<Failure> failure_;
 };

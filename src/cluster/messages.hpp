@@ -312,8 +312,9 @@ struct Heartbeat {
   bool is_reply_requested = false;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
-  Duration heartbeat_delay{0};  ///< The highest FailureTimeout::get_own_delay() of the epoch.
-  Duration run_time{0};         ///< See Node::advance_run_time().
+  Duration heartbeat_delay{0};   ///< The highest FailureTimeout::get_own_delay() of the epoch.
+  Duration run_time{0};          ///< See Node::advance_run_time().
+  bool has_checkpoints = false;  ///< They are automatic, or the program has begun one in this epoch.
 };
 enum class StandbyState : std::uint8_t {
   starting,

@@ -55,6 +55,7 @@ void Node::start_storage_server() {
   options.directory = get_pack_directory(config);
   for (const auto& directory : extra_directories_)
     options.extra_directories.push_back(Path(directory) / storage::pack_directory_name);
+  for (NodeId id = 0; id < config.nodes.size(); ++id) options.all_nodes.push_back(config.get_storage_peer(id));
   storage_server.reset();
   storage_server = create_storage_server(
       platform, platform.get_network().listen(config.get_listen_address(Service::storage)), std::move(options));
@@ -85,9 +86,9 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   for (const std::string& directory : directories) remove_markers(Path(directory) / storage::pack_directory_name);
 }
 
-std::uint64_t Node::save_state() {
+std::uint64_t Node::save_state(SharedCopy shared_copy) {
   if (fallback_state) fallback_state->promised_epoch = state.promised_epoch;
-  return state_file.save_state(fallback_state ? *fallback_state : state);
+  return state_file.save_state(fallback_state ? *fallback_state : state, shared_copy);
 }
 
 std::uint64_t Node::generate_random_number() const {

@@ -35,7 +35,7 @@ class Node {
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);
-  std::uint64_t save_state();
+  std::uint64_t save_state(SharedCopy shared_copy = SharedCopy::required);
   /// Raises `state.printed_line_count` to the count of `printed_lines`, unless an emitted event is still pending.
   void confirm_printed_lines();
 

@@ -34,7 +34,7 @@ bool OutputForwarder::is_printed(std::uint64_t line_count) const {
 
 void OutputForwarder::save_line_count() {
   const std::uint64_t line_count = member_.get_printed_line_count();
-  if (std::exchange(saved_line_count_, line_count) != line_count) node_.save_state();
+  if (std::exchange(saved_line_count_, line_count) != line_count) node_.save_state(SharedCopy::optional);
 }
 
 void OutputForwarder::emit_lines(OutputLines output) {

@@ -122,9 +122,10 @@ StateFile::~StateFile() {
   monitor_->notify_all();
 }
 
-std::uint64_t StateFile::save_state(const NodeState& state) {
+std::uint64_t StateFile::save_state(const NodeState& state, SharedCopy shared_copy) {
   const std::scoped_lock lock(*monitor_);
   state_ = state;
+  if (shared_copy == SharedCopy::required) required_version_ = version_ + 1;
   if (version_ == saved_version_) tick_count_ = 0;
   monitor_->notify_all();
   return ++version_;
@@ -166,12 +167,13 @@ void StateFile::write_states() {
     if (version_ == saved_version_) return;
     const NodeState state = state_;
     const std::uint64_t version = version_;
+    const bool needs_shared_copy = required_version_ > saved_version_;
     lock.unlock();
     std::string error;
     try {
       write_state(state);
     } catch (const std::system_error& exception) {
-      error = exception.what();
+      if (needs_shared_copy || !is_writing_shared_copy_) error = exception.what();
     }
     lock.lock();
     error_ = error;

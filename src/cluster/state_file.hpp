@@ -21,6 +21,9 @@ NodeState load_own_state(Disk& disk, const AgentConfig& config);
 /// `config.is_restart`.
 NodeState load_state(Disk& disk, const AgentConfig& config);
 
+/// Whether a write fails if the coordinator's copy in the shared directory does.
+enum class SharedCopy : std::uint8_t { required, optional };
+
 /// Writes an agent's state on a background thread, so that a slow disk does not delay heartbeats.
 class StateFile {
  public:
@@ -30,7 +33,7 @@ class StateFile {
   ~StateFile();
 
   /// Returns the version to pass to is_saved(). The coordinator also writes a copy into the shared directory.
-  std::uint64_t save_state(const NodeState& state);
+  std::uint64_t save_state(const NodeState& state, SharedCopy shared_copy = SharedCopy::required);
   /// Writes the last state again, to test the disk. Returns a version as save_state() does.
   std::uint64_t repeat_write();
   bool is_saved(std::uint64_t version);
@@ -51,6 +54,7 @@ class StateFile {
   NodeState state_;
   std::uint64_t version_ = 0;
   std::uint64_t saved_version_ = 0;
+  std::uint64_t required_version_ = 0;  ///< The last one with SharedCopy::required.
   std::string error_;
   std::uint32_t tick_count_ = 0;  ///< Since a write last succeeded or ended an idle period. Pauses do not count.
   /// That write has no timeout, since any other coordinator would need the same directory.

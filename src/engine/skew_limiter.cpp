@@ -6,19 +6,27 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_open_round_count = 3;
+/// Shorter tasks of a tile count as this long. They may become long at any launch, and a stop then waits for all those
+/// that the foremost node has passed.
+constexpr Duration min_task_duration = 200us;
 
 /// The time between rounds. On many nodes, a round costs the inner nodes of the tree more.
 Duration get_round_duration(std::uint32_t node_count, bool uses_sockets) {
   return std::chrono::milliseconds(uses_sockets ? 100 : 20) + node_count * 500us;
 }
 
-/// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
-std::uint64_t get_min_interval(const Stream& stream) {
-  std::uint64_t tile_count = std::max(32U, stream.layout.node_count);
+/// That of the finest live field, or 0.
+std::uint64_t get_max_tile_count(const Stream& stream) {
+  std::uint64_t tile_count = 0;
   for (const Handle handle : stream.registry.list_live_fields())
     tile_count = std::max<std::uint64_t>(
         tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
   return tile_count;
+}
+
+/// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
+std::uint64_t get_min_interval(const Stream& stream) {
+  return std::max<std::uint64_t>({32, stream.layout.node_count, get_max_tile_count(stream)});
 }
 
 }  // namespace
@@ -54,18 +62,19 @@ void SkewLimiter::start_round() {
        .contribute = [is_blocked] { return std::string(is_blocked ? "1" : "0"); },
        .merge = [](std::string& total, std::string_view part) { total = std::min(total, std::string(part)); },
        .finish =
-           [this, position = stream_.position](const std::string& total) {
-             return std::string(view_bytes(choose_interval(position, total == "1")));
+           [this, position = stream_.position, task_position = stream_.report.task_position](const std::string& total) {
+             const Completion round{position, task_position, stream_.context.clock->get_time()};
+             return std::string(view_bytes(choose_interval(round, total == "1")));
            },
        .on_result = [&interval = intervals_.emplace_back(0)](
                         const std::string& result) { interval = parse_payload<std::uint64_t>(result); }});
 }
 
-std::uint64_t SkewLimiter::choose_interval(std::uint64_t position, bool is_every_node_blocked) {
-  const Duration now = stream_.context.clock->get_time();
-  completions_.emplace_back(position, now);
+std::uint64_t SkewLimiter::choose_interval(const Completion& round, bool is_every_node_blocked) {
+  const auto [position, task_position, now] = round;
+  completions_.push_back(round);
   if (completions_.size() > max_open_round_count + 1) completions_.pop_front();
-  const auto [first_position, first_time] = completions_.front();
+  const auto [first_position, first_task_position, first_time] = completions_.front();
   const auto position_count = static_cast<double>(position - std::min(position, first_position));
   // Rounds that block every node are too short for the latency of a collective, however long they take. The growth
   // follows the completed rounds: growing from the last choice would compound over those that are still open.
@@ -73,6 +82,10 @@ std::uint64_t SkewLimiter::choose_interval(std::uint64_t position, bool is_every
   const Duration duration = get_round_duration(stream_.layout.node_count, engine_.get_messenger().needs_socket_polls());
   if (!is_every_node_blocked && now != first_time)
     interval = std::min(interval, position_count * duration / (now - first_time));
+  const auto max_task_count = static_cast<double>(get_max_tile_count(stream_) * (duration / min_task_duration));
+  if (max_task_count != 0 && task_position > first_task_position)
+    interval =
+        std::min(interval, position_count * max_task_count / static_cast<double>(task_position - first_task_position));
   return std::max(get_min_interval(stream_), static_cast<std::uint64_t>(interval));
 }
 

@@ -29,9 +29,15 @@ class SkewLimiter {
   void record_task_type(const TaskType& task);
 
  private:
+  struct Completion {
+    std::uint64_t position = 0;
+    std::uint64_t task_position = 0;
+    Duration time{0};
+  };
+
   void start_round();
-  /// On node 0, when the round at `position` is complete. Returns a number of positions.
-  std::uint64_t choose_interval(std::uint64_t position, bool is_every_node_blocked);
+  /// On node 0, when a round is complete. Returns a number of positions.
+  std::uint64_t choose_interval(const Completion& round, bool is_every_node_blocked);
 
   Stream& stream_;
   Engine& engine_;
@@ -42,7 +48,7 @@ class SkewLimiter {
   std::uint64_t short_round_count_ = 0;  ///< So many further rounds get the shortest interval.
 
   // Node 0 only.
-  std::deque<std::pair<std::uint64_t, Duration>> completions_;  ///< Position and time of the latest complete rounds.
+  std::deque<Completion> completions_;  ///< Of the latest rounds.
 };
 
 }  // namespace reprise

@@ -37,7 +37,8 @@ class UnfinishedTaskLimit {
     const std::uint64_t end = scheduler.get_issued_count();
     for (std::uint64_t index = std::max(end - count, first_pending + get_limit() / 2); index < end; ++index) {
       const Operation& operation = scheduler.get_operation(index);
-      const bool starts_chain = operation.distance_count == 0 || operation.distances[0] > index - first_pending;
+      const bool starts_chain = operation.distance_count == 0 || operation.distances[0] > index - first_pending ||
+                                is_after_long_chain(scheduler, operation);
       const bool follows_remote_chain =
           operation.position > scheduler.get_operation(index - 1).position + max_tasks_per_tile / 2 * tile_count_;
       if (operation.plan->kind != OperationKind::snapshot && (starts_chain || follows_remote_chain))
@@ -62,6 +63,18 @@ class UnfinishedTaskLimit {
   /// Several steps of a model with a few dozen tasks for each tile.
   static constexpr std::uint64_t max_tasks_per_tile = 128;
 
+  /// Whether a chain of `max_tasks_per_tile` operations lies between `operation` and its latest predecessor, which must
+  /// not be retired.
+  static bool is_after_long_chain(Scheduler& scheduler, const Operation& operation) {
+    std::uint64_t distance = 1;
+    for (std::uint64_t missing_count = max_tasks_per_tile; missing_count != 0; --missing_count) {
+      if (distance + missing_count > operation.distances[0]) return false;
+      const Operation& earlier = scheduler.get_operation(operation.index - distance);
+      if (earlier.distance_count == 0) return false;
+      distance += earlier.distances[0];
+    }
+    return true;
+  }
   [[nodiscard]] std::uint64_t get_limit() const {
     return max_tasks_per_tile * std::max(tiles_per_node_, worker_count_);
   }

@@ -10,6 +10,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
 #include <cstring>
 #include <optional>
 #include <string_view>
@@ -33,6 +34,9 @@ inline constexpr std::uint64_t unknown_size = ~std::uint64_t{0};
 /// the runtime's. It is the signal that the kernel sends by default.
 inline constexpr int program_descriptor_signal = SIGIO;
 
+/// See replaced_mappings.hpp. A process ignores it by default.
+inline constexpr int remapping_signal = SIGURG;
+
 using FileId = std::pair<dev_t, ino_t>;
 
 inline std::uint32_t hash_file_id(FileId id) {
@@ -42,6 +46,9 @@ inline std::uint32_t hash_file_id(FileId id) {
 /// In the flags of Operation::open: the caller accepts a live descriptor, for which the reply has a status. See
 /// live_files.hpp.
 inline constexpr int live_flag = 1 << 27;
+
+/// Whether the token of a task's descriptor stands for an original or an output, and not for a file of the program.
+inline bool is_input_token(std::uint64_t token) { return token != 0 && token >> 32U == 0; }
 
 /// The code that makes a call.
 enum class Scope : std::uint8_t {
@@ -68,7 +75,7 @@ enum class ContextPart : std::uint8_t { directory, umask };
 enum class Operation : std::uint8_t {
   // On a path. Unless stated, `flags` are the AT_ flags of the system call.
   /// `flags` are those of open(2), and `value` is the mode. For an append to an existing file of the program, the reply
-  /// also has the file's location and Counters::generation. For a task's snapshot, it has a token instead.
+  /// also has the file's location and Counters::generation. For a task's reader, it has a token instead.
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them.
@@ -111,11 +118,16 @@ enum class Operation : std::uint8_t {
   report_unmapping,
   report_library_file,
   report_library_close,
+  count_links,  ///< Returns the link count of `directories[0]` without the journal's links, or 0 if it has none.
+  /// Sends `remapping_signal` to the other processes that still have a replaced file mapped, and returns their number.
+  /// With the `flags` 1, it forgets those files instead.
+  request_remapping,
   /// A write to `directories[0]` has failed with the errno value `flags`.
   report_failed_write,
-  /// Returns the copy of the first replaced file from index `value` on that the process has open or mapped, and the
-  /// next
-  /// index. The text is a list of Mapping, which an empty one ends.
+  /// Returns the copy of the first replaced file from index `value` on that the process may have open or mapped, and
+  /// the
+  /// next index. The text is a list of Mapping, which an empty one ends. With the `flags` MAP_SHARED, only mappings
+  /// count.
   find_replacement,
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
@@ -133,6 +145,7 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
+  report_executable,  ///< The path is the original of the process's executable.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,
@@ -146,8 +159,8 @@ enum class Operation : std::uint8_t {
 
   // From the same service. See CheckpointOutputs.
   report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
-  prepare_publication,    ///< The second path is the staged file, and `value` is the position of its task.
-  keep_overtaken_output,  ///< As the former, and `size` is the position of the next task with that path.
+  prepare_publication,    ///< The second path is the staged file. `value`, `size` and `flags` are the Publication.
+  keep_overtaken_output,  ///< As the former, but `size` is the position of the next task with that path.
   list_outdated_outputs,
   restore_output  ///< Returns 1 unless the version is lost.
 };
@@ -194,6 +207,9 @@ struct FileStatus {
   std::uint32_t mode = 0;
   std::uint64_t size = 0;
   std::int64_t modification_time = 0;  ///< In nanoseconds.
+  // These two apply unless they are zero, whatever `is_set` is.
+  std::uint64_t max_link_count = 0;
+  FileId snapshot_id{};  ///< See ContentHistory::get_snapshot_id().
 };
 
 /// Followed by a text.
@@ -230,6 +246,8 @@ struct Counters {
   std::atomic<bool> has_snapshot_mappings;  ///< Then writes are reported even if no task is unfinished.
   std::atomic<bool> has_output_changes;     ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
+  /// By input token: whether the program has written to the file. See is_input_token().
+  std::array<std::atomic<bool>, change_index_count> has_input_copy;
 };
 
 struct RuntimeHooks {
@@ -259,6 +277,7 @@ struct PreloadInterface {
   /// They are all 0 if the process has no server.
   const Counters& (*get_counters)();
   void (*report_task_write)(int descriptor);
+  bool (*flush_file_buffer)(std::FILE* stream);
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
 

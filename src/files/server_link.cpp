@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "files/memory_file.hpp"
+#include "files/output_hash.hpp"
+#include "identity/pinned_code.hpp"
 #include "reprise/checked_input.hpp"
 #include "reprise/input_file.hpp"
 
@@ -110,7 +112,12 @@ bool has_server() { return get_interface() != nullptr; }
 bool set_runtime_hooks(const RuntimeHooks& hooks) {
   if (get_interface() == nullptr) return false;
   get_interface()->set_hooks(runtime_hooks = &hooks);
+  send_request({Operation::report_executable, {Scope::runtime}}, get_original_executable());
   return true;
+}
+
+bool flush_file_buffer(std::FILE* stream) {
+  return get_interface() == nullptr || get_interface()->flush_file_buffer(stream);
 }
 
 void report_task_write(int descriptor) {
@@ -162,9 +169,16 @@ void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoc
   if (has_server()) send_request({Operation::report_checkpoint, {Scope::runtime}, {}, 1, position, origin_epoch}, "");
 }
 
-void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {
-  if (has_server())
-    send_request({Operation::prepare_publication, {Scope::runtime}, {}, 0, position}, path, staging_path);
+void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                         std::optional<std::uint64_t> hash) {
+  if (!has_server()) return;
+  send_request({Operation::prepare_publication,
+                {Scope::runtime},
+                {},
+                hash ? 0 : 1,
+                position,
+                hash ? *hash : hash_output(staging_path)},
+               path, staging_path);
 }
 
 void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,

@@ -24,6 +24,8 @@ bool set_runtime_hooks(const RuntimeHooks& hooks);
 
 /// The running task writes to `descriptor`.
 void report_task_write(int descriptor);
+/// Flushes the std::filebuf that owns `stream`, if there is one. Returns false and sets errno if the write fails.
+bool flush_file_buffer(std::FILE* stream);
 
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.
@@ -47,7 +49,9 @@ void report_delivered_output();
 // See CheckpointOutputs.
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);
-void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+/// `hash` is the hash_output() of a file that its task has staged. A delivered one has none.
+void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                         std::optional<std::uint64_t> hash);
 void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
                            std::uint64_t end_position);
 std::vector<OutputChange> list_outdated_outputs();

@@ -1,5 +1,6 @@
 #include "identity/loaded_code.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
 #include <sys/auxv.h>
@@ -15,6 +16,7 @@
 #include "identity/file_hash.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
+#include "identity/unload_hook.hpp"
 
 namespace reprise {
 namespace {
@@ -81,6 +83,21 @@ CodeFile describe_file(const Descriptor& file, const Path& path) {
   return {path, status.st_ino, get_modification_time(status)};
 }
 
+/// Makes dlclose() scan the loaded code, since the next periodic scan would miss the library.
+void watch_unloading(const std::shared_ptr<ProgramIdentity>& identity) {
+  // The watching thread keeps it alive. After fork(), its mutex may be locked for ever.
+  static ProgramIdentity* const watched_identity = identity.get();
+  static const pid_t owner = getpid();
+  auto* const hook = static_cast<UnloadHook*>(dlsym(RTLD_DEFAULT, unload_hook_symbol));
+  if (hook == nullptr) return;
+  *hook = [] {
+    try {
+      if (getpid() == owner) watched_identity->add_loaded_code();
+    } catch (const std::exception&) {  // The next call throws it again.
+    }
+  };
+}
+
 }  // namespace
 
 std::optional<Path> LoadedCode::find_overwritten_file() {
@@ -126,6 +143,7 @@ ComponentHashes LoadedCode::scan_objects() {
       if (file.get() >= 0 && hash_file_range(file.get(), 0, mapping.header_size, 0) == mapping.header_hash) {
         object->initial_state = describe_file(file, loaded_path);
         object->file = std::move(file);
+        std::erase_if(unpinned_objects_, [&](const auto& other) { return other->path == object->path; });
         unpinned_objects_.push_back(object);
       }
     }
@@ -204,6 +222,7 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
     }
   };
   std::thread(watch_code).detach();
+  watch_unloading(identity);
   return identity;
 }
 

@@ -85,6 +85,14 @@ Path get_original_path(const Path& directory, const Path& path) {
   return path.native().starts_with(directory.native()) ? Path(path.native().substr(directory.native().size())) : path;
 }
 
+Path get_original_executable() {
+  constexpr std::string_view deleted_suffix = " (deleted)";
+  std::string path = std::filesystem::read_symlink("/proc/self/exe");
+  if (path.ends_with(deleted_suffix)) path.resize(path.size() - deleted_suffix.size());
+  const char* directory = std::getenv(pin_directory_variable);
+  return directory != nullptr ? get_original_path(directory, path) : Path(path);
+}
+
 Path get_loaded_path(const Path& directory, const Path& path) {
   const Path copy = get_copy_path(directory, path);
   return std::getenv(pin_directory_variable) != nullptr && access(copy.c_str(), R_OK) == 0 ? copy : path;

@@ -18,6 +18,8 @@ inline constexpr const char* pinned_code_directory_name = "pinned-code";
 
 /// Returns the path of which `path` is the copy, or `path` itself if it is outside `directory`.
 Path get_original_path(const Path& directory, const Path& path);
+/// The path of this process's executable, or of the file whose pinned copy that is.
+Path get_original_executable();
 /// Returns the file that the dynamic loader of this process opens for `path`.
 Path get_loaded_path(const Path& directory, const Path& path);
 /// Copies `source` as the content of the absolute `path`, unless that is pinned already.

@@ -46,6 +46,7 @@ void merge_part(OutputReport& merged, OutputReport part) {
   merged.is_replicated &= part.is_replicated;
   merged.written_point_count += part.written_point_count;
   merged.member_count += part.member_count;
+  merged.hash += part.hash;
   merged.record.size += part.record.size;
   std::ranges::move(part.record.parts, std::back_inserter(merged.record.parts));
   std::ranges::move(part.record.packs, std::back_inserter(merged.record.packs));
@@ -302,7 +303,7 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
     if (!fetch_all_pieces(store, delivery) || !sync_pieces(store, delivery))
       return context_.directories.remove_entry(get_staging_path(version).parent_path());
   }
-  rename_version(store, version, report.member_count);
+  rename_version(store, version, report.member_count, report.is_staged ? std::optional(report.hash) : std::nullopt);
 }
 
 void OutputPublisher::start_delivery(const VersionPointer& version, OutputRecord record) {
@@ -385,8 +386,8 @@ bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, st
   }
 }
 
-void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointer& version,
-                                     std::uint64_t member_count) {
+void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count,
+                                     std::optional<std::uint64_t> hash) {
   Disk& disk = context_.disk;
   const Path staging_path = get_staging_path(version);
   const Path directory = version->target.parent_path();
@@ -403,7 +404,7 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
     if (!catalog_.begin_publication(*version)) return;
     fence_.confirm_directory(store, directory);
     check_complete(staging_path);
-    files::prepare_publication(version->target, staging_path, version->position);
+    files::prepare_publication(version->target, staging_path, version->position, hash);
     rename_output(disk, staging_path, version->target);
     const std::scoped_lock state_lock(*monitor_);
     unsynced_directories_.insert(directory);

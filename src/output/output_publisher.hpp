@@ -77,7 +77,9 @@ class OutputPublisher {
   /// Makes the fetched pieces durable. Returns false as fetch_piece() does.
   bool sync_pieces(storage::ReplicatedStore& store, Delivery& delivery);
   /// Renames the staged `version`, unless a later one is published. `member_count` is 0 for a file.
-  void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count);
+  /// `hash` is as for files::prepare_publication().
+  void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count,
+                      std::optional<std::uint64_t> hash = std::nullopt);
   void add_unsynced_version(const VersionPointer& version, bool should_keep_copies);
   /// Repeats `operation` while a disk is full, and reports its other failures as Error.
   void retry_while_full(storage::ReplicatedStore& store, const std::string& path,

@@ -64,8 +64,10 @@ struct OutputReport {
   bool is_replicated = false;  ///< `record` has its content.
   std::uint64_t written_point_count = 0;
   std::uint64_t member_count = 0;
+  std::uint64_t hash = 0;  ///< With `is_staged`: its share of files::hash_output().
   static auto get_fields(auto& self) {
-    return std::tie(self.record, self.is_staged, self.is_replicated, self.written_point_count, self.member_count);
+    return std::tie(self.record, self.is_staged, self.is_replicated, self.written_point_count, self.member_count,
+                    self.hash);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "files/output_hash.hpp"
 #include "files/server_link.hpp"
 #include "output/output_fence.hpp"
 #include "output/output_files.hpp"
@@ -100,6 +101,10 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
   report.member_count = output.member_names.size();
   if (report.is_replicated) replicate_output(writer, output, report.record);
   if (output.location == Location::node_directory) return report;
+  if (report.is_staged && files::has_server()) {
+    report.hash = report.record.is_directory() ? files::hash_members(output.staging_path, output.member_names)
+                                               : files::hash_output(output.staging_path);
+  }
   if (report.record.is_directory()) {
     sync_members(context_.disk, output.staging_path, output.member_names);
   } else {

@@ -10,6 +10,7 @@
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "files/output_change.hpp"
+#include "files/server_link.hpp"
 #include "output/open_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
@@ -41,14 +42,15 @@ std::string remove_digits(std::string path) {
   return path;
 }
 
-/// Writes the buffer of the C stream on `descriptor`, if there is one. A flush of all streams could wait for the
+/// Writes the buffer of the C or C++ stream on `descriptor`, if there is one. A flush of all streams could wait for the
 /// program.
 void flush_stream(int descriptor, const std::string& final_path) {
   int error = 0;
   _IO_list_lock();
   for (void* entry = _IO_iter_begin(); entry != _IO_iter_end(); entry = _IO_iter_next(entry)) {
     std::FILE* stream = _IO_iter_file(entry);
-    if (fileno_unlocked(stream) == descriptor && std::fflush(stream) != 0) error = errno;
+    if (fileno_unlocked(stream) == descriptor && (!files::flush_file_buffer(stream) || std::fflush(stream) != 0))
+      error = errno;
   }
   _IO_list_unlock();
   if (error != 0)

@@ -113,6 +113,7 @@ class OutputMarkingService final : public CheckpointService {
       : service_(std::move(service)), link_(std::move(link)), clock_(clock), resume_position_(resume_position) {}
 
   void begin_checkpoint(CheckpointId id) override {
+    link_->send_message(CheckpointStart{id.position});
     link_->mark_output(id.position);
     service_->begin_checkpoint(id);
   }

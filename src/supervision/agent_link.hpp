@@ -101,6 +101,10 @@ struct UnreachablePeer {
 struct RestoreTime {
   Duration duration{0};
 };
+/// Sent before the checkpoint's first disk access.
+struct CheckpointStart {
+  std::uint64_t position = 0;
+};
 /// Every task before a checkpoint has finished on all nodes. Node 0 sends it.
 struct SnapshotEnd {
   bool is_ended = true;
@@ -148,8 +152,8 @@ struct LogText {
 };
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
-                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange,
-                 UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict>;
+                 RestoreTime, CheckpointStart, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost,
+                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict>;
 
 class AgentLink {
  public:

@@ -49,6 +49,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotEnd, is_ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointStart, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LongTask, description, is_blocking_stop)
 
 }  // namespace reprise

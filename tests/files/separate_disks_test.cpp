@@ -79,14 +79,14 @@ class SeparateDisksTest : public FilesTest {
 };
 
 TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
-  run_shell("echo old > 0/log");
+  run_shell("truncate -s 4M log; echo old >> log; cp log 0");  // Too large for a checkpoint.
   const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log"};
-  expect_failure(run_and_lose_coordinator(actions), "the run has appended to log, which had 4 bytes");
-  EXPECT_EQ(run_shell("cat ?/log; rm -r 0/run; echo old | tee 0/log 1/log > 2/log"), "old\n1\n");
+  expect_failure(run_and_lose_coordinator(actions), "the run has appended to log, which had 4194308 bytes");
+  EXPECT_EQ(run_shell("cat ?/log | tail -c +4194305; rm -r 0/run; cat log | tee 0/log 1/log > 2/log"), "old\n1\n");
   start_machines(actions, {"--resume"});
   const CommandResult result = wait_for_machines();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("cat $(ls -S ?/log)"), "old\n1\n2\nold\nold\n");
+  EXPECT_EQ(run_shell("tail -q -c +4194305 $(ls -S ?/log)"), "old\n1\n2\nold\nold\n");
 }
 
 TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine) {
@@ -116,13 +116,13 @@ TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrO
 TEST_F(SeparateDisksTest, AcceptingAChangedProgramDoesNotCoverALaterTakeover) {
   start_machines({"checkpoint:"});
   ASSERT_EQ(wait_for_machines().exit_status, 0);
-  run_shell("echo old > 0/log");
+  run_shell("truncate -s 4M 0/log; echo old >> 0/log");
   start_machines({"checkpoint:", "append:log", "task:true", "checkpoint:", gate},
                  {"--resume", "--accept-changed-program"});
   wait_for_gate();
   machines.erase(0);
   open_gate();
-  expect_failure(wait_for_machines(), "the run has appended to log, which had 4 bytes");
+  expect_failure(wait_for_machines(), "the run has appended to log, which had 4194308 bytes");
 }
 
 TEST_F(SeparateDisksTest, LargeInputsAreComparedWhole) {
@@ -149,7 +149,17 @@ TEST_F(SeparateDisksTest, ALargeInputIsComparedWithThatOfTheCheckpoint) {
 
 TEST_F(SeparateDisksTest, AnAppendDoesNotContinueTheFileOfAnotherJob) {
   run_shell("echo first > 0/log; echo other | tee 1/log > 2/log");
-  expect_failure(run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate}), "the run has appended to log");
+  const CommandResult result = run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat $(ls -S [12]/log) ?/run/node-?/replaced-files/*/log"), "first\n1\nother\nother\n");
+}
+
+TEST_F(SeparateDisksTest, ACheckpointRestoresTheContentAndModeOfContinuedFiles) {
+  run_shell("head -c 3M /dev/urandom > data; cp data 0; echo old > 0/log; chmod 640 0/log; echo 1 >> data");
+  const CommandResult result = run_and_lose_coordinator(
+      {"sh:test -s log || echo header >> log; echo 1 >> log; echo 1 >> data", "checkpoint:", gate, "sh:echo 2 >> log"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/log; stat -c %a [12]/log; cmp data [12]/data 2>&1"), "old\n1\n2\n640\n");
 }
 
 TEST_F(SeparateDisksTest, AFileIsRegeneratedIfItsEarlierContentIsEqualOrOverwritten) {

@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from . import _reprise
 from ._conversion import check_box_shape, convert_values
 from ._environment import observe_environment
+from ._error_state import isolate_error_states
 from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects, restore_shared_objects
 from ._modules import declare_modules
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
@@ -104,6 +105,7 @@ def wait_before_shutdown() -> None:
 
 wait_before_shutdown()
 observe_environment()
+isolate_error_states()
 
 
 class Runtime(_reprise.Runtime):  # type: ignore[misc]

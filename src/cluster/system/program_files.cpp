@@ -81,6 +81,8 @@ void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMe
   server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
     if (failure.is_output_conflict || failure.is_launch_conflict) {
       add_message(OutputConflict{failure.message, failure.is_launch_conflict});
+    } else if (failure.needs_restart) {
+      add_message(LogText{failure.message});  // The signal causes a recovery.
     } else if (const auto message = storage::find_disk_failure(get_system_disk(), node_directory_)) {
       add_message(StorageStatus{*message});  // The agent leaves the run when it cannot save the next epoch.
     } else if (failure.position && can_reject_checkpoint_) {

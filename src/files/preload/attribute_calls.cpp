@@ -41,10 +41,24 @@ int change_open_file(Function function, int descriptor, Arguments... arguments) 
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 
-/// Returns `result`, which is that of the call that has filled `status`.
-int translate_status(int result, struct stat* status, const FileStatus& expected = {}) {
+FileId get_visible_id(FileId id, const FileStatus& expected) {
+  return expected.snapshot_id != FileId{} ? expected.snapshot_id : translate_file_id(id);
+}
+
+/// The journal may have a link to the file, for which a compressor would refuse it.
+std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int descriptor, const FileStatus& expected) {
+  if (link_count < 2 || !S_ISREG(mode)) return link_count;
+  const std::uint64_t max_count = get_descriptor_kind(descriptor).is_known
+                                      ? ServerCall(Operation::count_links, {descriptor}).value
+                                      : expected.max_link_count;
+  return max_count != 0 ? std::min(link_count, max_count) : link_count;
+}
+
+/// Returns `result`, which is that of the call that has filled `status`. `descriptor` is -1 for a call on a path.
+int translate_status(int result, struct stat* status, int descriptor, const FileStatus& expected) {
   if (result != 0) return result;
-  std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
+  std::tie(status->st_dev, status->st_ino) = get_visible_id({status->st_dev, status->st_ino}, expected);
+  status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, descriptor, expected);
   if (!expected.is_set) return 0;
   status->st_mode = S_IFREG | expected.mode;
   status->st_size = expected.size;
@@ -52,13 +66,14 @@ int translate_status(int result, struct stat* status, const FileStatus& expected
   return 0;
 }
 
-int translate_status(int result, struct statx* status, const FileStatus& expected) {
+int translate_status(int result, struct statx* status, int descriptor, const FileStatus& expected) {
   if (result != 0) return result;
   const auto [device, inode] =
-      translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});
+      get_visible_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino}, expected);
   status->stx_dev_major = major(device);
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
+  status->stx_nlink = count_visible_links(status->stx_nlink, status->stx_mode, descriptor, expected);
   if (!expected.is_set) return 0;
   const timespec time = convert_to_timespec(expected.modification_time);
   status->stx_mode = S_IFREG | expected.mode;
@@ -71,10 +86,12 @@ int translate_status(int result, struct statx* status, const FileStatus& expecte
 /// `call` fills `status`. See call_on_file().
 template <class Status, class Call>
 int read_status(PathAt target, int flags, Status* status, const Call& call) {
-  if (target.path == nullptr || *target.path == '\0') renew_snapshot(target.directory);
+  const int descriptor = target.path == nullptr || *target.path == '\0' ? target.directory : -1;
+  renew_snapshot(descriptor);
   FileStatus expected;
   const int result = call_on_file(Operation::look_up, target, flags, call, &expected);
-  return translate_status(result, status, expected);
+  if (descriptor >= 0) expected.snapshot_id = get_snapshot_id(descriptor);
+  return translate_status(result, status, descriptor, expected);
 }
 
 }  // namespace
@@ -93,11 +110,13 @@ int stat(const char* path, struct stat* status) noexcept {
 }
 int fstat(int descriptor, struct stat* status) noexcept {
   follow_replacements();
-  if (const std::optional<int> result = read_live_status(descriptor, status)) return *result;
-  renew_snapshot(descriptor);
-  const int result = REPRISE_NEXT(fstat)(descriptor, status);
-  check_task_read(descriptor);
-  return translate_status(result, status);
+  std::optional<int> result = read_live_status(descriptor, status);
+  if (!result) {
+    renew_snapshot(descriptor);
+    result = REPRISE_NEXT(fstat)(descriptor, status);
+    check_task_read(descriptor);
+  }
+  return translate_status(*result, status, descriptor, {.snapshot_id = get_snapshot_id(descriptor)});
 }
 int lstat(const char* path, struct stat* status) noexcept {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);

@@ -18,6 +18,7 @@
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/live_files.hpp"
+#include "files/preload/replaced_mappings.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -62,10 +63,14 @@ bool is_reading_snapshot(int descriptor, const struct flock* lock) {
 template <class Call>
 ssize_t read_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
   report_first_read(descriptor);
-  const SnapshotLock lock(descriptor);
-  const ssize_t result = call();
-  check_task_read(descriptor, offset, size);
-  return result;
+  while (true) {
+    const std::uint64_t token = get_snapshot_token(descriptor);
+    const SnapshotLock lock(descriptor);
+    const ssize_t result = call();
+    check_task_read(descriptor, offset, size);
+    // An unwritten input is read without the lock, so a later task may have renewed the descriptor meanwhile.
+    if (offset < 0 || get_snapshot_token(descriptor) == token) return result;
+  }
 }
 
 /// Precedes a lock, which must not reach the program's own file through a live descriptor.
@@ -123,12 +128,26 @@ int duplicate_descriptor(int descriptor, int new_descriptor, const Call& call) {
   const bool is_input = new_descriptor == STDIN_FILENO && get_descriptor_kind(descriptor).is_deferred;
   if (!is_input) prepare_duplication(descriptor);
   const int duplicate = call();
-  if (duplicate >= 0) set_descriptor_kind(duplicate, is_input ? DescriptorKind{} : get_descriptor_kind(descriptor));
-  set_snapshot_token(duplicate, get_snapshot_token(descriptor));
+  if (duplicate >= 0) register_duplicate(descriptor, duplicate);
+  if (duplicate >= 0 && is_input) set_descriptor_kind(duplicate, {});
   return duplicate;
 }
 
+void visit_passed_descriptors(const msghdr* message, void (*visit)(int)) {
+  for (cmsghdr* header = CMSG_FIRSTHDR(message); header != nullptr;
+       header = CMSG_NXTHDR(const_cast<msghdr*>(message), header)) {
+    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
+    const auto* descriptors = reinterpret_cast<const int*>(CMSG_DATA(header));
+    std::for_each_n(descriptors, (header->cmsg_len - CMSG_LEN(0)) / sizeof(int), visit);
+  }
+}
+
 }  // namespace
+
+void register_duplicate(int descriptor, int duplicate) {
+  set_descriptor_kind(duplicate, get_descriptor_kind(descriptor));
+  set_snapshot_token(duplicate, get_task_token(descriptor), get_snapshot_id(descriptor));
+}
 
 bool separate_descriptor(int descriptor, Separation separation) {
   follow_replacements();
@@ -292,13 +311,14 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
 }
 
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
-  for (cmsghdr* header = CMSG_FIRSTHDR(message); header != nullptr;
-       header = CMSG_NXTHDR(const_cast<msghdr*>(message), header)) {
-    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
-    const auto* descriptors = reinterpret_cast<const int*>(CMSG_DATA(header));
-    std::for_each_n(descriptors, (header->cmsg_len - CMSG_LEN(0)) / sizeof(int), prepare_duplication);
-  }
+  visit_passed_descriptors(message, prepare_duplication);
   return REPRISE_NEXT(sendmsg)(socket, message, flags);
+}
+
+ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  const ssize_t result = REPRISE_NEXT(recvmsg)(socket, message, flags);
+  if (result >= 0) visit_passed_descriptors(message, index_descriptor);
+  return result;
 }
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
@@ -399,6 +419,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
     prepare_write(descriptor, offset, length);
   } else if (result != MAP_FAILED && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
     report_snapshot_mapping(descriptor, result);
+    install_remapping_handler(descriptor);
   }
   return result;
 }

@@ -12,7 +12,9 @@ struct Entry {
 };
 
 DescriptorTable<Entry> entries;
+std::atomic<int> entry_count;  ///< The later entries have never been set.
 std::atomic<bool> has_deferred_entry;
+std::atomic<bool> has_inherited_entries;
 
 std::uint32_t hash_file(int descriptor) {
   const int previous_error = errno;
@@ -34,8 +36,26 @@ DescriptorKind get_descriptor_kind(int descriptor) {
 
 void set_descriptor_kind(int descriptor, DescriptorKind kind) {
   if (kind.is_deferred) has_deferred_entry = true;
-  if (DescriptorTable<Entry>::contains(descriptor))
-    entries[descriptor] = Entry{kind.is_known ? hash_file(descriptor) : 0, std::bit_cast<std::uint8_t>(kind)};
+  if (!DescriptorTable<Entry>::contains(descriptor)) return;
+  entries[descriptor] = Entry{hash_file(descriptor), std::bit_cast<std::uint8_t>(kind)};
+  for (int count = entry_count; count <= descriptor;) entry_count.compare_exchange_weak(count, descriptor + 1);
+}
+
+void index_descriptor(int descriptor) { set_descriptor_kind(descriptor, {}); }
+
+int find_next_descriptor(FileId id, int descriptor) {
+  if (!has_inherited_entries) {
+    visit_open_descriptors([](int inherited) {
+      if (DescriptorTable<Entry>::contains(inherited) && entries[inherited].load().file_hash == 0 &&
+          syscall(SYS_fcntl, inherited, F_GETFD) == 0)
+        index_descriptor(inherited);
+    });
+    has_inherited_entries = true;
+  }
+  for (const int count = entry_count; ++descriptor < count;) {
+    if (entries[descriptor].load(std::memory_order_relaxed).file_hash == hash_file_id(id)) return descriptor;
+  }
+  return -1;
 }
 
 std::size_t get_change_index(int descriptor) { return entries[descriptor].load().file_hash % change_index_count; }

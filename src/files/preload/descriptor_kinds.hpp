@@ -35,6 +35,11 @@ struct DescriptorKind {
 DescriptorKind get_descriptor_kind(int descriptor);
 /// The kind holds until the descriptor refers to another file.
 void set_descriptor_kind(int descriptor, DescriptorKind kind);
+/// Lets find_next_descriptor() find `descriptor`, which does not come from the server.
+void index_descriptor(int descriptor);
+/// Returns the lowest descriptor above `descriptor` that may refer to `id`, or -1. Only the first call in a program
+/// makes system calls.
+int find_next_descriptor(FileId id, int descriptor);
 /// The index in Counters::change_positions of the file of `descriptor`, whose kind is known.
 std::size_t get_change_index(int descriptor);
 /// Call this after a read. If a task has got what the program has written since its launch, the run restarts.

@@ -12,6 +12,13 @@ namespace {
 DescriptorTable<std::uint64_t> tokens;
 DescriptorTable<std::uint64_t> positions;  ///< Of the last task that has used each snapshot.
 DescriptorTable<pid_t> locking_pids;       ///< A forked child takes a lock over.
+DescriptorTable<dev_t> snapshot_devices;
+DescriptorTable<ino_t> snapshot_inodes;
+
+void set_snapshot_id(int descriptor, FileId id) {
+  snapshot_devices[descriptor] = id.first;
+  snapshot_inodes[descriptor] = id.second;
+}
 
 /// The snapshot holds from `position` on, while the file at `location` is unchanged. The lock of `descriptor` guards
 /// it.
@@ -53,6 +60,8 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   call_server({Operation::renew_snapshot, {.scope = Scope::task, .position = position}, {descriptor}, 0, token}, "", "",
               reply);
   if (redirect_descriptor(descriptor, reply.descriptor)) set_descriptor_kind(descriptor, kind);
+  if (reply.descriptor >= 0 || reply.status.snapshot_id != FileId{})
+    set_snapshot_id(descriptor, reply.status.snapshot_id);
   syscall(SYS_close, reply.descriptor);
   if (entry == nullptr) return;
   entry->token = reply.text[0] != '\0' ? token : 0;
@@ -64,15 +73,26 @@ void renew_for_task(int descriptor, std::uint64_t position) {
 
 }  // namespace
 
-void set_snapshot_token(int descriptor, std::uint64_t token) {
+void set_snapshot_token(int descriptor, std::uint64_t token, FileId snapshot_id) {
   if (!DescriptorTable<std::uint64_t>::contains(descriptor) || (token == 0 && tokens[descriptor] == 0)) return;
   end_live_file(descriptor);
   positions[descriptor] = describe_caller().position;
   tokens[descriptor] = token;
+  set_snapshot_id(descriptor, snapshot_id);
+}
+
+std::uint64_t get_task_token(int descriptor) {
+  return DescriptorTable<std::uint64_t>::contains(descriptor) ? tokens[descriptor].load(std::memory_order_relaxed) : 0;
 }
 
 std::uint64_t get_snapshot_token(int descriptor) {
-  return DescriptorTable<std::uint64_t>::contains(descriptor) ? tokens[descriptor].load(std::memory_order_relaxed) : 0;
+  const std::uint64_t token = get_task_token(descriptor);
+  return is_input_token(token) && !get_counters().has_input_copy[token % change_index_count] ? 0 : token;
+}
+
+FileId get_snapshot_id(int descriptor) {
+  if (get_snapshot_token(descriptor) == 0 || !get_descriptor_kind(descriptor).is_from_task) return {};
+  return {snapshot_devices[descriptor], snapshot_inodes[descriptor]};
 }
 
 std::uint64_t get_snapshot_position(int descriptor) { return positions[descriptor]; }

@@ -1,13 +1,17 @@
-// A task may keep a file of the program open for later tasks, each of which must see the content of its own launch.
+// A task may keep a file open for later tasks, each of which must see the content of its own launch.
 #pragma once
 
-#include <cstdint>
+#include "files/protocol.hpp"
 
 namespace reprise::files {
 
-/// `token` is from the reply to Operation::open, or 0 if `descriptor` is no snapshot.
-void set_snapshot_token(int descriptor, std::uint64_t token);
+/// `token` and `snapshot_id` are from the reply to Operation::open, or zero if `descriptor` is no reader of a task.
+void set_snapshot_token(int descriptor, std::uint64_t token, FileId snapshot_id);
+std::uint64_t get_task_token(int descriptor);
+/// The same, but 0 for an input to which the program has not written.
 std::uint64_t get_snapshot_token(int descriptor);
+/// See FileStatus::snapshot_id.
+FileId get_snapshot_id(int descriptor);
 /// Of the last task that has used the snapshot `descriptor`.
 std::uint64_t get_snapshot_position(int descriptor);
 /// Call this before a use of `descriptor` that depends on its content or size. Preserves errno.

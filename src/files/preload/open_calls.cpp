@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/live_files.hpp"
 #include "files/preload/server_calls.hpp"
@@ -25,7 +26,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   watch_task_writes(descriptor, !is_in_task());
   register_descriptor(descriptor, reply, caller_address);
   if (caller_address != nullptr) report_library_file(descriptor, flags, caller_address);
-  set_snapshot_token(descriptor, is_in_task() ? reply.value : 0);
+  set_snapshot_token(descriptor, is_in_task() ? reply.value : 0, reply.status.snapshot_id);
   register_live_file(descriptor, reply);
   return descriptor;
 }
@@ -33,7 +34,9 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
 /// Marks an input on which the process acts directly as the server marks those of the view. Returns `descriptor`.
 int mark_direct_input(int descriptor, int flags) {
   if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;
-  if (describe_caller().scope == Scope::program) syscall(SYS_fcntl, descriptor, F_SETSIG, program_descriptor_signal);
+  if (describe_caller().scope != Scope::program) return descriptor;
+  syscall(SYS_fcntl, descriptor, F_SETSIG, program_descriptor_signal);
+  index_descriptor(descriptor);  // A path in /dev/fd may lead to a file of the view.
   return descriptor;
 }
 
@@ -166,6 +169,7 @@ FILE* freopen(const char* path, const char* mode, FILE* stream) {
   std::remove_copy(mode, mode + strnlen(mode, existing_file_mode.size() - 1), existing_file_mode.begin(), 'x');
   // With an invalid descriptor, this closes the stream as a failed freopen() must.
   FILE* result = REPRISE_NEXT(freopen)(format_descriptor_path(descriptor).data(), existing_file_mode.data(), stream);
+  if (result != nullptr) register_duplicate(descriptor, fileno(result));
   if (reply.get_result() == 0) close(descriptor);
   return result;
 }

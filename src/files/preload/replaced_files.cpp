@@ -10,6 +10,7 @@
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/live_files.hpp"
+#include "files/preload/replaced_mappings.hpp"
 
 namespace reprise::files {
 namespace {
@@ -51,11 +52,11 @@ bool is_reader_of(int descriptor, const ReplacedFile& file) {
 /// Returns whether the replaced file was open.
 bool redirect_readers(const ServerCall& reply) {
   bool has_reader = false;
-  visit_open_descriptors([&](int reader) {
-    if (!is_reader_of(reader, reply.replaced_file)) return;
+  for (int reader = -1; (reader = find_next_descriptor(reply.replaced_file.id, reader)) >= 0;) {
+    if (!is_reader_of(reader, reply.replaced_file)) continue;
     const DescriptorKind kind = get_descriptor_kind(reader);
     // A task keeps the version of its launch. A descriptor of unknown kind is the runtime's unless it is inherited.
-    if (kind.is_known ? kind.is_from_task : is_closed_on_exec(reader)) return;
+    if (kind.is_known ? kind.is_from_task : is_closed_on_exec(reader)) continue;
     const bool is_deferred = kind.is_known ? kind.is_deferred : reply.outcome == Outcome::deferred;
     const long flags = syscall(SYS_fcntl, reader, F_GETFL) & (O_APPEND | O_NONBLOCK | O_SYNC);
     const auto copy = static_cast<int>(syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(),
@@ -63,7 +64,7 @@ bool redirect_readers(const ServerCall& reply) {
     has_reader |= redirect_descriptor(reader, copy);
     syscall(SYS_close, copy);
     set_descriptor_kind(reader, {.is_known = true});
-  });
+  }
   return has_reader;
 }
 
@@ -74,16 +75,6 @@ void add_replacement(FileId old_id, int new_descriptor) {
   }
   auto* replacement = new (allocate_replacement()) Replacement{old_id, new_id, last_replacement};
   while (!last_replacement.compare_exchange_weak(replacement->previous, replacement)) continue;
-}
-
-void redirect_mappings(const ServerCall& reply) {
-  for (const char* bytes = reply.text.data();; bytes += sizeof(Mapping)) {
-    Mapping mapping;
-    std::memcpy(&mapping, bytes, sizeof mapping);
-    if (mapping.size == 0) return;
-    syscall(SYS_mmap, mapping.address, mapping.size, PROT_READ, MAP_SHARED | MAP_FIXED, reply.descriptor,
-            mapping.offset);
-  }
 }
 
 std::atomic<std::uint64_t> followed_count;
@@ -99,6 +90,7 @@ std::atomic<pid_t> following_pid;
     redirect_mappings(reply);
     index = reply.value;
   }
+  wait_for_remapping();
   followed_count = count;
   following_pid = getpid();
   errno = previous_error;

@@ -126,12 +126,16 @@ bool separate_descriptor(int descriptor, Separation separation);
 void watch_task_writes(int descriptor, bool is_watched);
 /// Reports the first write of a task to a watched descriptor. The server stops the run if the data would be lost.
 void report_task_write(int descriptor);
+/// Flushes the std::filebuf that owns `stream`, if there is one. Returns false and sets errno if the write fails.
+bool flush_file_buffer(std::FILE* stream);
 
 /// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
 bool redirect_descriptor(int descriptor, int source);
 /// Call this for each `descriptor` that gets the file of `reply`.
 /// `caller_address` is that of the code that opens the file, if it is known.
 void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address = nullptr);
+/// `duplicate` has been given the file of `descriptor`.
+void register_duplicate(int descriptor, int duplicate);
 /// Moves this process's descriptors and mappings of the files that any process has replaced to their copies. Call this
 /// wherever the process may have learned of a write. It preserves errno.
 void follow_replacements();

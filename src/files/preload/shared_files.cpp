@@ -38,8 +38,8 @@ void report_mapping(int descriptor, void* address) {
 }
 
 void report_snapshot_mapping(int descriptor, void* address) {
-  const std::uint64_t token = get_snapshot_token(descriptor);
-  if (token == 0 || !is_in_task() || getpid() != initial_pid ||
+  const std::uint64_t token = get_task_token(descriptor);
+  if (token == 0 || !is_in_task() || !get_descriptor_kind(descriptor).is_from_task || getpid() != initial_pid ||
       !replace_address(nullptr, address, mapped_addresses.size()))
     return;
   ReceivedReply reply;

@@ -9,7 +9,8 @@ bool is_concerned(const FileState& file) { return file.is_versioned() && file.ki
 
 const FileAttributes* AttributeChanges::find_first_attributes(const FileState& file) const {
   const FirstAttributes* first = view_.journal.find_first_attributes(view_.get_content_key(file));
-  if (file.source != FileSource::original) return first;
+  if (file.source != FileSource::original)
+    return first != nullptr ? first : view_.journal.find_first_attributes(view_.get_legacy_output_key(file));
   // The keys in a journal of 0.4.0 do not include the file system.
   if (first == nullptr) first = view_.journal.find_first_attributes(compute_inode_key(file));
   return first != nullptr && view_.get_file_system_key(first->path) == view_.get_file_system_key(file.first_path)

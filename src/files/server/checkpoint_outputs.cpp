@@ -212,8 +212,9 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
 }
 
 void CheckpointOutputs::prepare_publication(const std::string& path, const std::string& staging_path,
-                                            std::uint64_t position) try {
+                                            const Publication& publication) try {
   if (!view_.journal.is_created()) return;
+  const std::uint64_t position = publication.position;
   lost_paths_.erase(path);
   examine_checkpoints();
   std::error_code ignored;
@@ -232,7 +233,8 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   keep_output(path, staging_path, [&](CheckpointKey checkpoint) {
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
-  samples_.add_output(path, staging_path, position);
+  view_.created_outputs.add_output(path, staging_path, position + 1);
+  published_outputs_.add_output(path, publication);
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -309,7 +311,7 @@ bool CheckpointOutputs::may_have_outdated_outputs() {
   if (view_.options.writer_notes != nullptr && is_symlink(link) && read_number(link) < view_.role.start_position)
     view_.journal.write_note(left_over_note_kind, 1);
   return view_.journal.read_note(left_over_note_kind) || !read_directory(get_directory(get_start())).empty() ||
-         exists(view_.journal.get_output_directory() / creations_name) || samples_.may_have_other_content();
+         exists(view_.journal.get_output_directory() / creations_name);
 }
 
 bool CheckpointOutputs::may_race_with_program() {
@@ -331,18 +333,16 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   if (!may_have_outdated_outputs()) return outputs;
   view_.journal.read_new_entries({});
   const std::set<std::string> removed_paths = view_.journal.list_removed_outputs(view_.role.start_position);
-  samples_.load_samples();
   for (const auto& [path, change] : view_.changes) {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(get_start(), path);
+    if (exists(entry)) published_outputs_.remove_output(path);  // The entry tells which version the path has.
     if (exists(entry / program_flag_name)) continue;
     if (exists(entry) ? exists(entry / ahead_flag_name) || exists(entry / overtaken_flag_name) ||
                             removed_paths.contains(path) || read_attributes(path).exists()
                       : is_left_over(path, change.version) ||
-                            (is_created_after(get_start(), path) && read_attributes(path).exists()) ||
-                            (change.version <= view_.role.start_position &&
-                             samples_.has_other_content(path, change.version - 1))) {
+                            (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
       if (exists(entry / ahead_flag_name) && exists(entry / content_name))
@@ -373,12 +373,12 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   }
   try {
     if (!have_equal_trees(content, path)) {
-      samples_.remove_output(path);
       const Path location = real_files_.allocate_location(path);
       keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);
+      view_.created_outputs.add_output(path, location, view_.role.start_position);
       Disk& disk = get_system_disk();
       if (!is_directory(location) || !is_directory(Path(path)) || !disk.exchange(location, path))
         real_files_.move_file(location, path);
@@ -394,15 +394,26 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   }
 }
 
-void CheckpointOutputs::check_open(const std::string& path, int flags) {
+void CheckpointOutputs::check_open(const std::string& path, int flags, const Access& access) {
   // A library may open a file for reading and writing, and then replace it.
   const bool uses_content = (flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0 &&
                             ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0);
-  if (lost_paths_.empty() || !uses_content) return;
+  const bool needs_comparison = view_.role.is_writer() && view_.records.is_resume() &&
+                                !view_.role.is_changed_input_accepted && !view_.options.are_outputs_local;
+  if ((lost_paths_.empty() && !needs_comparison) || !uses_content) return;
   const FileState file = view_.resolve_path(path, true, internal_access);
   if (file.source != FileSource::output || file.version > view_.role.start_position || has_kept_content(file)) return;
+  const auto has_other_content = [&](const std::string& output_path) {
+    const auto change = view_.changes.find(output_path);
+    const auto changed_members = get_descendants(view_.changes, output_path);
+    // With `access`, the resolution waits for a restoration of the output.
+    return needs_comparison && change != view_.changes.end() && change->second.source == FileSource::output &&
+           change->second.first_path == output_path && change->second.version == file.version &&
+           changed_members.begin() == changed_members.end() && view_.resolve_path(path, true, access).exists() &&
+           published_outputs_.has_other_content(output_path, file.version - 1);
+  };
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
-    if (!lost_paths_.contains(prefix)) continue;
+    if (!lost_paths_.contains(prefix) && !has_other_content(prefix)) continue;
     throw Error(
         fmt::format("the program reads the output {}, but the machine of rank 0 has another version of it "
                     "than the checkpoint, and the run has no copy",

@@ -5,7 +5,7 @@
 #include "files/output_change.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
-#include "files/server/output_samples.hpp"
+#include "files/server/published_outputs.hpp"
 
 namespace reprise::files {
 
@@ -21,8 +21,8 @@ class CheckpointOutputs {
   void add_checkpoint(CheckpointKey checkpoint, bool is_resumed);
   /// See FileServer::release_versions().
   void release_checkpoints(std::span<const CheckpointKey> kept_checkpoints);
-  /// The file or store at `staging_path`, of the task at `position`, is about to get `path`.
-  void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+  /// The file or store at `staging_path` is about to get `path`.
+  void prepare_publication(const std::string& path, const std::string& staging_path, const Publication& publication);
   /// The task at `end_position` writes `path` again, and the version of the task at `position` may never get that path.
   /// The checkpoints between them get the file at `staging_path`, or with an empty text count that version as lost.
   void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
@@ -38,7 +38,7 @@ class CheckpointOutputs {
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
   bool restore_output(const std::string& path);
   /// Throws Error if a call of open(2) with `flags` would read or continue the content of another version.
-  void check_open(const std::string& path, int flags);
+  void check_open(const std::string& path, int flags, const Access& access);
 
  private:
   [[nodiscard]] Path get_directory(CheckpointKey checkpoint);
@@ -68,7 +68,7 @@ class CheckpointOutputs {
 
   FileView& view_;
   RealFiles& real_files_;
-  OutputSamples samples_{view_};
+  PublishedOutputs published_outputs_{view_};
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
   std::set<CheckpointKey> checkpoints_ahead_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include "files/server/system_files.hpp"
 
@@ -95,8 +96,7 @@ bool ContentHistory::has_changed(FileId id, std::uint64_t position, std::uint64_
 std::optional<std::uint64_t> ContentHistory::find_live_size(const FileState& file, std::uint64_t position) {
   const FileId id = get_original_id(file);
   const std::vector<Record*> records = list_records(file, position);
-  const FileAttributes& attributes =
-      records.empty() ? static_cast<const FileAttributes&>(file) : records.front()->attributes;
+  const FileAttributes& attributes = get_launch_attributes(file, records);
   const auto snapshot = snapshots_.find({id, attributes.size, attributes.modification_time});
   const bool is_live = attributes.size > max_memory_snapshot_bytes && !file.origin && !mapped_ids_.contains(id) &&
                        counters_.overwrite_positions[hash_file_id(id) % change_index_count] <= position &&
@@ -111,6 +111,7 @@ void ContentHistory::release_records(std::uint64_t position) {
     if (!records.front().location.empty()) unlink(records.front().location.c_str());
     if (std::error_code error; !records.front().executable_location.empty())
       std::filesystem::remove_all(get_parent_path(records.front().executable_location), error);
+    released_positions_[record_order_.front()] = records.front().end_position;
     records.pop_front();
     if (records.empty()) records_.erase(record_order_.front());
   }
@@ -200,6 +201,25 @@ std::vector<ContentHistory::Record*> ContentHistory::list_records(const FileStat
   return records;
 }
 
+FileId ContentHistory::get_snapshot_id(const FileState& file, std::uint64_t position) {
+  const FileId id = get_original_id(file);
+  const auto released = released_positions_.find(id);
+  std::uint64_t change_position = released != released_positions_.end() ? released->second : 0;
+  if (const auto entry = records_.find(id); entry != records_.end()) {
+    const auto later = std::ranges::upper_bound(entry->second, position, {}, &Record::end_position);
+    if (later != entry->second.begin()) change_position = std::prev(later)->end_position;
+  }
+  const FileAttributes& attributes = get_launch_attributes(file, list_records(file, position));
+  const std::array<std::uint64_t, 4> parts{id.second, change_position, attributes.size,
+                                           static_cast<std::uint64_t>(attributes.modification_time)};
+  return {id.first, XXH3_64bits(parts.data(), sizeof parts) >> 1U};
+}
+
+const FileAttributes& ContentHistory::get_launch_attributes(const FileAttributes& file,
+                                                            const std::vector<Record*>& records) {
+  return records.empty() ? file : records.front()->attributes;
+}
+
 std::optional<std::int64_t> ContentHistory::find_current_change_time(const FileState& file, std::uint64_t position) {
   const FileId id = get_original_id(file);
   const auto snapshot = snapshots_.find({id, file.size, file.modification_time});
@@ -227,8 +247,7 @@ Descriptor ContentHistory::open_snapshot(const FileState& file, std::uint64_t po
   if (needs_content && access(file.location.c_str(), R_OK) != 0 && errno == EACCES) throw_errno(EACCES);
   const FileId id = get_original_id(file);
   const std::vector<Record*> records = list_records(file, position);
-  const FileAttributes& attributes =
-      records.empty() ? static_cast<const FileAttributes&>(file) : records.front()->attributes;
+  const FileAttributes& attributes = get_launch_attributes(file, records);
   try {
     Snapshot& snapshot = get_snapshot(file, id, attributes);
     if (needs_content) update_snapshot(snapshot, file, id, attributes, records);

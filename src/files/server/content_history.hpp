@@ -42,6 +42,9 @@ class ContentHistory {
   /// Opens the program's regular `file` as the task at `position` sees it. With O_PATH, only the attributes are valid.
   /// Throws Error, which names `name`, if the content was not kept.
   Descriptor open_snapshot(const FileState& file, std::uint64_t position, int flags, const std::string& name);
+  /// The identity that the task at `position` sees for `file`. Unlike that of a snapshot, it outlasts an eviction. It
+  /// differs between the versions that unfinished tasks see, since HDF5 and SQLite share their caches by identity.
+  [[nodiscard]] FileId get_snapshot_id(const FileState& file, std::uint64_t position);
   /// After open_snapshot(). Returns the status change time of `file`, if the snapshot has its present content and any
   /// later write will change that time.
   std::optional<std::int64_t> find_current_change_time(const FileState& file, std::uint64_t position);
@@ -79,6 +82,8 @@ class ContentHistory {
   Descriptor create_file(std::uint64_t size);
   /// The records that the task at `position` needs, in their order.
   std::vector<Record*> list_records(const FileState& file, std::uint64_t position);
+  /// `records` is the result of list_records() for `file`.
+  static const FileAttributes& get_launch_attributes(const FileAttributes& file, const std::vector<Record*>& records);
   /// Makes room for a snapshot of `size` bytes of the file `id`.
   void evict_snapshots(FileId id, std::uint64_t size);
   Snapshot& get_snapshot(const FileState& file, FileId id, const FileAttributes& attributes);
@@ -90,6 +95,7 @@ class ContentHistory {
   std::uint64_t record_count_ = 1;
   std::map<FileId, std::deque<Record>> records_;
   std::deque<FileId> record_order_;
+  std::map<FileId, std::uint64_t> released_positions_;  ///< The end position of each file's last released record.
   std::set<FileId> mapped_ids_;
   std::map<SnapshotKey, Snapshot> snapshots_;
   std::deque<SnapshotKey> snapshot_order_;

@@ -4,6 +4,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <span>
+
+#include "files/server/local_file_system.hpp"
 #include "files/server/moved_paths.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/file_hash.hpp"
@@ -12,8 +15,12 @@ namespace reprise::files {
 namespace {
 
 constexpr std::uint64_t hashed_prefix_bytes = 4096;
+/// Of all originals together. Each checkpoint stores them again, and each node reads them in a recovery.
+constexpr std::uint64_t max_recorded_bytes = std::uint64_t{4} << 20;
 constexpr const char* prefix_note_kind = "prefix";
 constexpr std::size_t max_mapping_count = PATH_MAX / sizeof(Mapping) - 1;
+/// For up to this many replaced files, a request for each is cheaper than a list of the process's descriptors.
+constexpr std::size_t max_unfiltered_count = 4;
 
 /// Returns nothing if the file is unreadable or shorter than `size`.
 std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint64_t size) {
@@ -138,20 +145,53 @@ FileState CopiedFiles::follow_link(FileState file, const Access& access) {
   return view_.resolve_path(file.path, false, access);
 }
 
-std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index) {
-  const std::vector<OpenFile> open_files = list_open_files(pid, pid);
+std::uint64_t CopiedFiles::count_links(const FileState& file) const {
+  if (file.source != FileSource::original || file.kind != FileKind::regular ||
+      linked_keys_.contains(view_.get_content_key(file)))
+    return 0;
+  return file.link_count;
+}
+
+std::vector<Mapping> CopiedFiles::select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
+                                                  const Reader& reader) const {
+  std::vector<Mapping> mappings;
+  for (const MappedFile& file : mapped_files) {
+    // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
+    if (!file.is_writable && file.inode == reader.file.id.second &&
+        (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs")) &&
+        !editor_.get_shared_files().is_snapshot_mapping(pid, file.address)) {
+      mappings.push_back({file.address, file.size, file.offset});
+    }
+  }
+  return mappings;
+}
+
+std::uint64_t CopiedFiles::request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt) {
+  const auto new_readers = std::span(replaced_readers_).subspan(remapped_count_);
+  std::uint64_t process_count = 0;
+  for (std::vector<pid_t> pids{root_pid}; !pids.empty() && !new_readers.empty() && !is_last_attempt;) {
+    const pid_t pid = pids.back();
+    pids.pop_back();
+    std::ranges::copy(list_child_pids(pid), std::back_inserter(pids));
+    if (pid == caller_pid || !has_signal_handler(pid, remapping_signal)) continue;
+    const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
+    const auto is_mapped = [&](const auto& entry) { return !select_mappings(pid, mapped_files, entry.second).empty(); };
+    if (std::ranges::any_of(new_readers, is_mapped) && kill(pid, remapping_signal) == 0) ++process_count;
+  }
+  if (process_count == 0) remapped_count_ = replaced_readers_.size();
+  return process_count;
+}
+
+std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index,
+                                                                      bool must_be_mapped) {
+  const bool should_filter = must_be_mapped || first_index + max_unfiltered_count < replaced_readers_.size();
+  const auto open_files = should_filter && !must_be_mapped ? list_open_files(pid, pid) : std::vector<OpenFile>();
   const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
   for (std::uint64_t index = first_index; index < replaced_readers_.size(); ++index) {
     const auto& [key, reader] = replaced_readers_[index];
-    std::vector<Mapping> mappings;
-    for (const MappedFile& file : mapped_files) {
-      // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
-      if (!file.is_writable && file.inode == reader.file.id.second &&
-          (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs"))) {
-        mappings.push_back({file.address, file.size, file.offset});
-      }
-    }
-    if (mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0) continue;
+    std::vector<Mapping> mappings = select_mappings(pid, mapped_files, reader);
+    if (should_filter && mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0)
+      continue;
     const FileState copy = find_copy(key);
     if (!copy.exists()) continue;
     if (mappings.size() > max_mapping_count) {
@@ -190,7 +230,55 @@ void CopiedFiles::verify_published_prefix(const std::string& name, const WriterR
   if (!note || note->at(0) == view_.journal.get_token()) return;
   const WriterRecords::Prefix expected{note->at(1), note->at(2), note->at(3)};
   if (expected.is_retained && (prefix.size != expected.size || prefix.hash != expected.hash))
-    refuse_prefix(name, expected.size);
+    reject_original(name, expected);
+}
+
+void CopiedFiles::record_content(const std::string& path, WriterRecords::Prefix& prefix) {
+  if (prefix.content.size() == prefix.size || recorded_bytes_ + prefix.size > max_recorded_bytes) return;
+  const FileState original = view_.find_original(path);
+  if (!has_kept_content(original) || !is_on_local_file_system(get_parent_path(path) + '/') ||
+      original.size != prefix.size || hash_prefix(original.location, prefix.size) != prefix.hash) {
+    return;
+  }
+  prefix.content = read_bytes(open_path(original.location, O_RDONLY));
+  prefix.content.resize(prefix.size);
+  prefix.mode = original.mode;
+  prefix.modification_time = original.modification_time;
+  recorded_bytes_ += prefix.size;
+  ++counters_.record_count;
+}
+
+void CopiedFiles::restore_original(const std::string& name, const WriterRecords::Prefix& prefix) {
+  const std::string path = expand_path(name, view_.options.working_directory);
+  editor_.get_real_files().check_epoch();
+  if (view_.journal.get_versions().contains(path)) return;
+  KeptVersion original{{FileKind::regular, prefix.mode, prefix.size, prefix.modification_time}, path};
+  const std::string location = editor_.get_private_files().allocate_location();
+  write_file_atomically(get_system_disk(), location, prefix.content, OpenMode::replace_private);
+  set_attributes(location, original);
+  original.content_name = view_.journal.keep_content(location, name, KeepingMethod::copy);
+  static_cast<FileAttributes&>(original) = read_attributes(view_.journal.get_content_path(original));
+  original.end_position = 0;
+  original.is_permanent = original.is_changed_by_program = true;
+  view_.journal.add_version(original);
+  view_.journal.prepare_sync()();
+}
+
+void CopiedFiles::reject_original(const std::string& name, const WriterRecords::Prefix& expected) {
+  const WriterRecords::Prefixes& prefixes = view_.records.get_writer_records().prefixes;
+  if (!prefixes.contains(name) || prefixes.at(name).content.empty()) refuse_prefix(name, expected.size);
+  // One restart serves all files.
+  for (const auto& [other_name, prefix] : prefixes) {
+    if (!prefix.content.empty() && !has_original(other_name, prefix)) restore_original(other_name, prefix);
+  }
+  if (!has_original(name, expected)) refuse_prefix(name, expected.size);
+  throw RestartError(fmt::format("the program restarts with the checkpoint's earlier content of {}", name));
+}
+
+bool CopiedFiles::has_original(const std::string& name, const WriterRecords::Prefix& prefix) {
+  const FileState original = view_.find_original(expand_path(name, view_.options.working_directory));
+  return original.size == prefix.size &&
+         (prefix.size == 0 || hash_prefix(original.location, prefix.size) == prefix.hash);
 }
 
 const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
@@ -199,6 +287,8 @@ const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
     WriterRecords::Prefix& prefix = prefixes_.at(name);
     prefix.is_retained = hash_prefix(find_copy(key).location, prefix.size) == prefix.hash;
     if (!prefix.is_retained && has_published_prefixes()) publish_prefix(name, prefix);
+    if (!prefix.is_retained) recorded_bytes_ -= std::exchange(prefix.content, {}).size();
+    if (prefix.is_retained && has_published_prefixes()) record_content(copies_.at(key).original.first_path, prefix);
     return !prefix.is_retained;
   });
   return prefixes_;
@@ -219,17 +309,14 @@ void CopiedFiles::verify_prefixes() {
     const auto entry = prefixes_.find(name);
     const WriterRecords::Prefix prefix = entry != prefixes_.end() ? entry->second : WriterRecords::Prefix{0, 0, false};
     // The program may only have renamed the original so far.
-    const FileState original = view_.find_original(change->first);
-    if (entry == prefixes_.end()
-            ? original.size == expected.size &&
-                  (expected.size == 0 || hash_prefix(original.location, expected.size) == expected.hash)
-            : prefix.size == expected.size && prefix.hash == expected.hash) {
+    if (entry == prefixes_.end() ? has_original(name, expected)
+                                 : prefix.size == expected.size && prefix.hash == expected.hash) {
       continue;
     }
     // The program may have overwritten the original with the same bytes.
     if ((prefix.is_retained && prefix.size != 0) ||
         hash_prefix(change->second.location, expected.size) != expected.hash)
-      refuse_prefix(name, expected.size);
+      reject_original(name, expected);
   }
 }
 

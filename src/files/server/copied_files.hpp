@@ -5,6 +5,11 @@
 
 namespace reprise::files {
 
+/// The process has seen a file that has since been corrected, so a recovery must replace the process.
+struct RestartError : Error {
+  using Error::Error;
+};
+
 /// The program modifies a copy of an original or an output, since other nodes may still be reading its inode. This
 /// class makes the copy stand for that inode: for its other hard links, descriptors and mappings, and on other
 /// machines.
@@ -32,7 +37,13 @@ class CopiedFiles {
     std::vector<Mapping> mappings;
   };
   /// See Operation::find_replacement.
-  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index);
+  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
+  /// See Operation::request_remapping. It applies to `root_pid` and its descendants, except `caller_pid`.
+  std::uint64_t request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt);
+  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
+  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  /// Returns the link count of `file` without the journal's links, or 0 if the real count applies.
+  [[nodiscard]] std::uint64_t count_links(const FileState& file) const;
 
   /// The program is about to write to `file` without truncating it, or to create it. On the writer, this throws Error
   /// if the writer of an earlier epoch has continued another content, and otherwise tells the other agents this one.
@@ -64,11 +75,21 @@ class CopiedFiles {
   };
 
   [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
-  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
-  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  /// Those `mapped_files` of the process `pid` that must move from `reader` to its copy.
+  [[nodiscard]] std::vector<Mapping> select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
+                                                     const Reader& reader) const;
   void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// Adds the content of the original `path` to `prefix`, if other machines may lack it and it is small enough.
+  void record_content(const std::string& path, WriterRecords::Prefix& prefix);
+  /// Whether this machine's original `name` matches `prefix`.
+  bool has_original(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// Makes `prefix.content` the original `name` in the journal, unless a writer on this machine has changed that path.
+  void restore_original(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// The program has seen another original than `expected`. Throws RestartError if a new process will see the right
+  /// one, and otherwise Error.
+  [[noreturn]] void reject_original(const std::string& name, const WriterRecords::Prefix& expected);
   bool has_kept_inode(const FileState& original);
   /// Whether the run has started in another case, of which `cp -al` has linked the file `inode_path` to `path`.
   [[nodiscard]] bool is_linked_with_original_case(const std::string& path, const std::string& inode_path) const;
@@ -81,10 +102,12 @@ class CopiedFiles {
   std::map<std::uint64_t, Copy> copies_;
   std::multimap<std::uint64_t, Reader> readers_;
   std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
+  std::size_t remapped_count_ = 0;  ///< request_remapping() is complete for this many of them.
   std::set<std::uint64_t> linked_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 
   WriterRecords::Prefixes prefixes_;
+  std::uint64_t recorded_bytes_ = 0;  ///< Of the contents in `prefixes_`.
   OriginalSizes original_sizes_{view_};
 };
 

@@ -42,6 +42,9 @@ bool is_direct(const FileState& file) { return file.source == FileSource::direct
 bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
 bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
+/// Stands in SharedFiles for the input with `token`, which tasks may have mapped from several locations.
+FileId get_input_id(std::uint64_t token) { return {0, token}; }
+
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
 
 /// The caller opens a FIFO itself, since that waits for the other end.
@@ -109,6 +112,12 @@ void append_directory_record(std::string& records, const std::string& name, File
   record.d_type = types[static_cast<std::size_t>(kind)];
   name.copy(record.d_name, sizeof record.d_name - 1);
   records.append(reinterpret_cast<const char*>(&record), record.d_reclen);
+}
+
+/// An upgrade of `reprise` does not change a script that calls it.
+bool is_own_executable(const std::string& path) {
+  std::error_code ignored;
+  return fs::equivalent(path, "/proc/self/exe", ignored);
 }
 
 }  // namespace
@@ -203,10 +212,11 @@ FileReply FileCalls::open_for_task(const FileState& file, int flags, const Acces
       ::access(file.location.c_str(), R_OK) == 0;
   const auto live_size = may_be_live ? history.find_live_size(file, access.caller.position) : std::nullopt;
   flags &= ~live_flag;
-  if (!live_size) return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
-  return {.descriptor = open_location(file, flags & ~O_DIRECT),
+  return {.descriptor = live_size ? open_location(file, flags & ~O_DIRECT) : open_snapshot(file, flags, access),
           .value = get_snapshot_token(file),
-          .status = {.is_set = true, .size = *live_size}};
+          .status = {.is_set = live_size.has_value(),
+                     .size = live_size.value_or(0),
+                     .snapshot_id = history.get_snapshot_id(file, access.caller.position)}};
 }
 
 std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, const Access& access) {
@@ -218,31 +228,70 @@ std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, cons
   return file;
 }
 
-void FileCalls::add_snapshot_mapping(std::uint64_t address, std::uint64_t token, const Access& access) {
-  const std::optional<FileState> file = find_snapshot_file(token, access);
+std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const Access& access) {
+  const TaskInputs::Input& input = task_inputs_.get_input(token);
+  const TaskInputs::Copy* copy = task_inputs_.find_copy(token);
+  for (const std::string& path :
+       {input.path, copy != nullptr ? snapshot_paths_.at(copy->snapshot_token >> 32U) : input.path}) {
+    FileState file = resolve_path(path, false, access);
+    if (file.is_versioned() && file.exists() && view_.get_content_key(file) == input.key) return file;
+  }
+  return std::nullopt;
+}
+
+void FileCalls::add_snapshot_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t token,
+                                     const Access& access) {
+  const bool is_input = is_input_token(token);
+  const TaskInputs::Copy* copy = is_input ? task_inputs_.find_copy(token) : nullptr;
+  if (copy != nullptr && copy->position <= access.caller.position)
+    return add_snapshot_mapping(descriptor_path, address, copy->snapshot_token, access);
+  const std::optional<FileState> file = is_input ? find_task_input(token, access) : find_snapshot_file(token, access);
   if (!file) return;
+  // No task runs when the copy is made, so the mapping can move to it with those of the program.
+  if (view_.role.are_launches_synchronous) return copies_.add_reader(*file, open_path(descriptor_path, O_PATH));
   SharedFiles& shared_files = editor_.get_shared_files();
-  const FileId id = get_original_id(*file);
+  const FileId id = is_input ? get_input_id(token) : get_original_id(*file);
   shared_files.add_snapshot_mapping(access.pid, address, id, access.caller.position, view_.format_path(file->path));
-  if (editor_.get_content_history().has_changed(id, access.caller.position, 0, unknown_size))
+  if (copy != nullptr || editor_.get_content_history().has_changed(id, access.caller.position, 0, unknown_size))
     shared_files.record_change(id);
 }
 
-FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, int flags, const Access& access) {
+FileReply FileCalls::reply_with_renewal(FileId id, Descriptor descriptor, const FileState& file) {
+  const FileId new_id = read_file_id(get_descriptor_path(descriptor));
+  if (new_id == id) return {};
+  if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
+  return {.descriptor = std::move(descriptor)};
+}
+
+FileReply FileCalls::renew_input(const std::string& descriptor_path, std::uint64_t token, const Access& access) {
+  const TaskInputs::Copy* copy = task_inputs_.find_copy(token);
+  if (copy == nullptr) return {};
+  const FileId id = read_file_id(descriptor_path);
+  if (view_.role.are_launches_synchronous) {
+    const FileState file = copies_.find_copy(task_inputs_.get_input(token).key);
+    return file.exists() ? reply_with_renewal(id, open_location(file, O_RDONLY), file) : FileReply{};
+  }
+  if (copy->position <= access.caller.position) return renew_snapshot(descriptor_path, copy->snapshot_token, 0, access);
+  // A task of a later launch may have renewed the descriptor.
+  const std::optional<FileState> file = find_task_input(token, access);
+  if (!file || read_attributes(open_path(descriptor_path, O_PATH)) == *file) return {};
+  return reply_with_renewal(id, open_file(file->path, O_RDONLY, 0, access).descriptor, *file);
+}
+
+FileReply FileCalls::renew_snapshot(const std::string& descriptor_path, std::uint64_t token, int flags,
+                                    const Access& access) {
+  if (is_input_token(token)) return renew_input(descriptor_path, token, access);
   const std::optional<FileState> found_file = find_snapshot_file(token, access);
   if (!found_file) return {};
   const FileState& file = *found_file;
   if (flags == O_PATH) return {.descriptor = open_snapshot(file, O_PATH, access)};
-  Descriptor descriptor = open_snapshot(file, O_RDONLY, access);
-  const FileId new_id = read_file_id(get_descriptor_path(descriptor));
-  FileReply reply;
-  if (const auto change_time = editor_.get_content_history().find_current_change_time(file, access.caller.position)) {
+  FileReply reply = reply_with_renewal(read_file_id(descriptor_path), open_snapshot(file, O_RDONLY, access), file);
+  ContentHistory& history = editor_.get_content_history();
+  reply.status.snapshot_id = history.get_snapshot_id(file, access.caller.position);
+  if (const auto change_time = history.find_current_change_time(file, access.caller.position)) {
     reply.text = file.location;
     reply.value = *change_time;
   }
-  if (new_id == id) return reply;
-  if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
-  reply.descriptor = std::move(descriptor);
   return reply;
 }
 
@@ -309,10 +358,11 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
   if (!is_writing && needs_snapshot(file, access)) return open_for_task(file, flags | live_flags, access);
   if (!is_writing && attributes_.find_earlier_file(file, access, false) != nullptr)
-    return {.descriptor =
-                open_path(*attributes_.find_earlier_file(view_.record_read(file, access), access, true), flags)};
+    return reply_with_reader(
+        Outcome::done, open_path(*attributes_.find_earlier_file(view_.record_read(file, access), access, true), flags),
+        file, access);
   if (!is_writing && is_task(access) && file.source == FileSource::output)
-    return {.descriptor = open_output(view_.record_read(file, access), flags)};
+    return reply_with_reader(Outcome::done, open_output(view_.record_read(file, access), flags), file, access);
   if (file.exists() && !is_writing)
     return reply_with_reader(
         Outcome::done, open_visible_content(view_.record_read(file, access), flags, is_task(access)), file, access);
@@ -348,7 +398,9 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
                                        const Access& access) {
-  if (file.is_versioned() && !is_task(access)) {
+  if (file.is_versioned() && is_task(access))
+    return {outcome, std::move(descriptor), "", task_inputs_.add_input({view_.get_content_key(file), file.path})};
+  if (file.is_versioned()) {
     copies_.add_reader(file, descriptor);
     read_files_[read_file_id(get_descriptor_path(descriptor))] = file;
   } else if (!is_task(access) && !read_files_.empty()) {
@@ -380,7 +432,13 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     }
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
-    if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
+    if (file.is_versioned()) {
+      copies_.add_copy(file, is_truncated, access);
+      const TaskInputs::Copy copy{get_snapshot_token(view_.resolve_path(file.path, false, internal_access)),
+                                  access.caller.position};
+      if (const std::uint64_t token = task_inputs_.add_copy(view_.get_content_key(file), copy))
+        editor_.get_shared_files().record_change(get_input_id(token));
+    }
     // Tasks may read through a descriptor of the program, which now moves to the empty file.
     if (is_truncated && !is_unread && view_.oldest_task_position < access.caller.position)
       editor_.get_content_history().keep_range(get_descriptor_path(descriptor), access.caller.position, 0, 0);
@@ -413,8 +471,13 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
   return descriptor;
 }
 
-FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
-  auto replacement = copies_.find_replacement(pid, first_index);
+std::uint64_t FileCalls::count_links(FileId id) const {
+  const auto entry = read_files_.find(id);
+  return entry != read_files_.end() && entry->second.inode == id.second ? copies_.count_links(entry->second) : 0;
+}
+
+FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped) {
+  auto replacement = copies_.find_replacement(pid, first_index, must_be_mapped);
   if (!replacement) return {};
   auto& [replaced_file, index, copy, mappings] = *replacement;
   mappings.emplace_back();
@@ -565,9 +628,12 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
     return {.descriptor = create_memory_file({})};
   const FileAttributes attributes = attributes_.get_attributes(file);
+  const FileId snapshot_id = needs_snapshot(file, access)
+                                 ? editor_.get_content_history().get_snapshot_id(file, access.caller.position)
+                                 : FileId{};
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {is_version && file.source == FileSource::original, attributes.mode, attributes.size,
-                     attributes.modification_time}};
+                     attributes.modification_time, copies_.count_links(file), snapshot_id}};
 }
 
 FileReply FileCalls::locate_file(const std::string& path, bool is_executed, const Access& access) {
@@ -591,6 +657,9 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
                     "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
                     view_.format_path(file.path), direct_paths_variable));
   }
+  if (is_executed && file.source == FileSource::original && file.kind == FileKind::regular &&
+      ::access(file.location.c_str(), R_OK | X_OK) == 0 && !is_own_executable(file.location))
+    view_.record_read(file, access);
   if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.

@@ -3,6 +3,7 @@
 #include "files/separation.hpp"
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
+#include "files/server/task_inputs.hpp"
 
 namespace reprise::files {
 
@@ -35,7 +36,9 @@ class FileCalls {
   FileReply make_symlink(const std::string& path, const std::string& content, const Access& access);
   FileReply declare_input(const std::string& path, const Access& access);
   FileReply traverse_tree(const std::string& path, const Access& access);
-  FileReply find_replacement(pid_t pid, std::uint64_t first_index);
+  FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
+  /// See Operation::count_links.
+  [[nodiscard]] std::uint64_t count_links(FileId id) const;
 
   // These do nothing unless `id` is that of a deferred descriptor.
   FileReply record_deferred_read(FileId id, const Access& access);
@@ -45,9 +48,10 @@ class FileCalls {
   void check_task_write(const std::string& descriptor_path);
 
   /// See Operation::renew_snapshot.
-  FileReply renew_snapshot(FileId id, std::uint64_t token, int flags, const Access& access);
+  FileReply renew_snapshot(const std::string& descriptor_path, std::uint64_t token, int flags, const Access& access);
   /// See Operation::report_snapshot_mapping.
-  void add_snapshot_mapping(std::uint64_t address, std::uint64_t token, const Access& access);
+  void add_snapshot_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t token,
+                            const Access& access);
 
   /// Throws Error if `descriptor_path` leads to a private copy, to which a write has failed with the errno `error`.
   void check_failed_write(const std::string& descriptor_path, int error) const;
@@ -88,6 +92,13 @@ class FileCalls {
   FileReply open_for_task(const FileState& file, int flags, const Access& access);
   /// Returns the file of `token`, or nothing if the task of `access` sees another one at that path.
   std::optional<FileState> find_snapshot_file(std::uint64_t token, const Access& access);
+  /// Returns the original or output with the input token `token`, or nothing if the task of `access` sees it at no
+  /// known path.
+  std::optional<FileState> find_task_input(std::uint64_t token, const Access& access);
+  /// As renew_snapshot(), for an input token.
+  FileReply renew_input(const std::string& descriptor_path, std::uint64_t token, const Access& access);
+  /// The reply makes `descriptor` of `file` replace a task's descriptor of `id`, unless both have the same inode.
+  FileReply reply_with_renewal(FileId id, Descriptor descriptor, const FileState& file);
   /// Identifies the path and the inode of the program's `file`. It is never 0.
   std::uint64_t get_snapshot_token(const FileState& file);
 
@@ -96,6 +107,7 @@ class FileCalls {
   CopiedFiles& copies_;
   AttributeChanges& attributes_;
   Counters& counters_;
+  TaskInputs task_inputs_{counters_};
   std::map<std::uint32_t, std::string> snapshot_paths_;  ///< By the upper half of their tokens.
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;

@@ -216,6 +216,7 @@ void FileServer::perform_maintenance() {
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
     if (kept_checkpoints.empty()) return;
+    editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
     view_.journal.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
   } catch (const std::exception&) {  // The contents only take up space.
@@ -242,7 +243,8 @@ void FileServer::serve_connection(const Descriptor& connection) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
-                     dynamic_cast<const LaunchConflictError*>(&error) != nullptr});
+                     dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
+                     dynamic_cast<const RestartError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
@@ -355,7 +357,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_position:
       return {};
     case Operation::find_replacement:
-      return calls_.find_replacement(request.pid, request.value);
+      return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
     case Operation::report_published_outputs:
@@ -388,6 +390,9 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::skip_to_position:
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);
+      return {};
+    case Operation::report_executable:
+      view_.records.exclude_executable(request.paths[0]);
       return {};
     case Operation::finish_hashing:
       view_.records.wait_for_hashing();
@@ -429,9 +434,9 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   ContentHistory& history = editor_.get_content_history();
   switch (request.operation) {
     case Operation::renew_snapshot:
-      return calls_.renew_snapshot(read_file_id(location), request.value, request.flags, access);
+      return calls_.renew_snapshot(location, request.value, request.flags, access);
     case Operation::report_snapshot_mapping:
-      calls_.add_snapshot_mapping(request.value, request.size, access);
+      calls_.add_snapshot_mapping(location, request.value, request.size, access);
       return {};
     case Operation::check_task_read:
       if (view_.role.are_launches_synchronous ||
@@ -452,6 +457,10 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     case Operation::report_library_close:
       record_shared_file(request);
       return {};
+    case Operation::count_links:
+      return {.value = calls_.count_links(read_file_id(location))};
+    case Operation::request_remapping:
+      return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::report_failed_write:
       calls_.check_failed_write(location, request.flags);
       return {};
@@ -524,7 +533,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
-      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1], request.value);
+      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
+                                              {request.value, request.size, request.flags != 0});
       return {};
     case Operation::keep_overtaken_output:
       checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
@@ -563,7 +573,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     return {.outcome = Outcome::ambiguous, .value = position};
   switch (request.operation) {
     case Operation::open:
-      checkpoint_outputs_.check_open(path, flags);
+      checkpoint_outputs_.check_open(path, flags, access);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
     case Operation::change_attributes:

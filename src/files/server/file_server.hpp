@@ -21,6 +21,7 @@ class FileServer {
     std::optional<std::uint64_t> position{};  ///< Set if an input has changed that the fast-forward first uses there.
     bool is_output_conflict = false;          ///< See OutputConflictError.
     bool is_launch_conflict = false;          ///< See LaunchConflictError.
+    bool needs_restart = false;               ///< See RestartError.
   };
   /// Must end the program.
   using FailureHandler = std::function<void(const Failure& failure)>;

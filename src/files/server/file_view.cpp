@@ -100,6 +100,11 @@ std::uint64_t FileView::get_file_system_key(const std::string& path) const {
 
 std::uint64_t FileView::get_content_key(const FileState& file) const {
   if (file.source == FileSource::original) return compute_inode_key(file) + get_file_system_key(file.first_path);
+  const std::string name = fmt::format("{}/{}", file.version, format_path(file.first_path));
+  return XXH3_64bits(name.data(), name.size());
+}
+
+std::uint64_t FileView::get_legacy_output_key(const FileState& file) const {
   const std::string name = format_path(file.first_path);
   return XXH3_64bits_withSeed(name.data(), name.size(), file.version);
 }
@@ -303,6 +308,12 @@ void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, cons
       (role.is_writer() || access.caller.scope != Scope::program || file.source == FileSource::original)) {
     file.location = file.first_path;
   }
+  // The user may have put a renamed output back after OutputHistory::expire_removed_outputs().
+  if (file.location.empty() && file.path != file.first_path && file.source == FileSource::output &&
+      file.kind == FileKind::regular && (role.is_writer() || access.caller.scope == Scope::task) &&
+      read_attributes(file.path) == kept) {
+    file.location = file.path;
+  }
 }
 
 bool FileView::resolve_real_file(FileState& file, const Access& access) {
@@ -313,9 +324,10 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   // look. Its copy differs only in the inode at first.
   if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode) {
     if (journal.read_new_entries(path)) return false;
-    // Only a failed epoch leaves the files of later launches.
+    // Only a failed epoch or another branch leaves the files of later launches.
     if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && file.source == FileSource::original &&
-        journal.read_note(get_note_name("absent", path)) >= skipped_position) {
+        (journal.read_note(get_note_name("absent", path)) >= skipped_position ||
+         created_outputs.is_of_other_branch(path))) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -425,7 +437,9 @@ std::optional<FileAttributes> FileView::find_output_attributes(const FileState& 
   // This epoch writes the outputs after its checkpoint again.
   const bool is_rewritten = expects_note && file.version > role.start_position;
   const auto& outputs = records.get_writer_records().outputs;
-  if (const auto output = outputs.find(key); output != outputs.end() && !is_rewritten) return output->second;
+  if (const auto output = outputs.find(outputs.contains(key) ? key : get_legacy_output_key(file));
+      output != outputs.end() && !is_rewritten)
+    return output->second;
   if (!expects_note) return std::nullopt;
   const auto note = options.writer_notes->find_note(get_output_note_name(key), is_rewritten ? role.epoch : 0);
   if (!note) retry_until_timeout(file, access);
@@ -482,7 +496,8 @@ const FileView::StoreMembers* FileView::find_store_members(const FileState& dire
         members[name] = decode_attributes(member.at(1));
       }
     }
-  } else if (const WriterRecords::Listing* listing = records.find_listing(key)) {
+  } else if (const WriterRecords::Listing* listing =
+                 records.find_listing(records.find_listing(key) != nullptr ? key : get_legacy_output_key(directory))) {
     for (const auto& [name, kind] : *listing) members[name] = {kind, get_default_mode(kind)};
   } else {
     return nullptr;
@@ -561,7 +576,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;
     } else if (may_be_stale || (is_task && role.epoch > 1) || kind == FileKind::absent || kind == FileKind::directory ||
-               (!role.is_executing && records.was_absent(path, access.caller.position))) {
+               (!role.is_executing && records.was_absent(path, access.caller.position)) ||
+               created_outputs.is_of_other_branch(path)) {
       // Only the program can wait for an unpublished output.
       const FileKind declared_kind =
           access.caller.scope != Scope::program ? find_output_kind(path, access) : FileKind::absent;
@@ -750,8 +766,10 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
                                                   : may_be_read_later && !retention.is_modified_in_place);
   const bool may_copy = is_required || (may_be_read_later && is_small && !is_listed(directory) &&
                                         access(file.location.c_str(), R_OK) == 0);
-  if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
-      (is_required || is_useful)) {
+  // A failed epoch may have replaced an unread output, and then renamed or removed its successor.
+  const bool has_content =
+      file.source == FileSource::output ? read_attributes(file.location).exists() : !file.location.empty();
+  if (file.exists() && !file.is_directory() && kept.content_name.empty() && has_content && (is_required || is_useful)) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),
                                              retention.is_modified_in_place ? KeepingMethod::copy
                                              : may_copy                     ? KeepingMethod::link_or_copy

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "files/server/created_outputs.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/output_requests.hpp"
 
@@ -98,6 +99,7 @@ class FileView {
   VersionJournal journal;
   InputRecords records;
   OutputRequests output_requests;
+  CreatedOutputs created_outputs{journal, role, options.working_directory};
   std::map<std::string, Change> changes;
   std::map<std::string, Usage> usages;
   std::map<std::string, std::deque<TaskState>> states_for_tasks;  ///< By path, in the order of their changes.
@@ -160,6 +162,8 @@ class FileView {
   }
   /// Identifies an original or an output under all its names, among the processes that share the journal.
   [[nodiscard]] std::uint64_t get_content_key(const FileState& file) const;
+  /// The content key of the output `file` in older checkpoints and journals. It collides for short paths.
+  [[nodiscard]] std::uint64_t get_legacy_output_key(const FileState& file) const;
   /// Identifies the file system of the real file `path`. It is 0 for that of the working directory.
   [[nodiscard]] std::uint64_t get_file_system_key(const std::string& path) const;
   /// The name of the journal's note of the given `kind` about `path`.

@@ -8,7 +8,8 @@
 
 namespace reprise::files {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterRecords::Prefix, size, hash, is_retained)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WriterRecords::Prefix, size, hash, is_retained, content, mode,
+                                                modification_time)
 
 namespace {
 
@@ -65,6 +66,7 @@ void InputRecords::record_lookup(const FileState& file, std::uint64_t position) 
 }
 
 void InputRecords::record_read(const FileState& file, std::uint64_t position, bool is_declared) {
+  if (file.first_path == executable_path_ && !is_declared) return;
   InputRecord record = own_records_[file.first_path];
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
@@ -91,6 +93,13 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
   if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
   unsent_paths_.insert(path);
   ++record_count_;
+}
+
+void InputRecords::exclude_executable(const std::string& path) {
+  executable_path_ = path;
+  if (!own_records_.contains(path) || own_records_.at(path).is_declared) return;
+  unsent_paths_.erase(path);
+  own_records_.erase(path);
 }
 
 void InputRecords::forget_lookup(const std::string& path) {

@@ -30,6 +30,10 @@ struct WriterRecords {
     std::uint64_t size = 0;
     std::uint64_t hash = 0;   ///< Of its last bytes.
     bool is_retained = true;  ///< The program's file still starts with it.
+    // The whole original, for a machine that lacks it. `content` is empty if it is not recorded.
+    std::string content{};
+    std::uint32_t mode = 0;
+    std::int64_t modification_time = 0;
   };
   using Prefixes = std::map<std::string, Prefix>;  ///< By shortened path.
   using Listing = std::map<std::string, FileKind>;
@@ -63,6 +67,8 @@ class InputRecords {
   void record_read(const FileState& file, std::uint64_t position, bool is_declared);
   /// A later expect_records() of a resume drops the record of `path`, unless that is a declared input.
   void accept_change(const std::string& path) { accepted_paths_.insert(path); }
+  /// The executable of the runtime's process is no input, because ProgramIdentity compares and pins it.
+  void exclude_executable(const std::string& path);
   /// Forgets a look-up that no checkpoint has yet, because the journal keeps its answer.
   void forget_lookup(const std::string& path);
   /// Whether the run that saved the checkpoint had found no file at `path` up to `position`.
@@ -124,6 +130,7 @@ class InputRecords {
   std::set<std::string> read_paths_;  ///< By an earlier invocation, even if their changes are accepted.
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
+  std::string executable_path_;
   bool has_used_outputs_ = false;
   bool is_resume_ = false;
 };

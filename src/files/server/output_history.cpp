@@ -8,6 +8,7 @@ namespace reprise::files {
 namespace {
 
 constexpr int max_member_depth = 2;
+constexpr std::size_t removal_checks_per_checkpoint = 256;
 
 }  // namespace
 
@@ -130,6 +131,25 @@ std::vector<OutputChange> OutputHistory::list_changes() {
 std::vector<OutputChange> OutputHistory::take_new_changes() {
   counters_.has_output_changes = false;
   return std::exchange(new_changes_, {});
+}
+
+void OutputHistory::expire_removed_outputs(std::uint64_t acknowledged_position) {
+  if (!view_.role.is_writer()) return;
+  auto entry = entries_.lower_bound(removal_check_cursor_);
+  for (std::size_t count = 0; entry != entries_.end() && count < removal_checks_per_checkpoint; ++entry, ++count) {
+    const auto& [change, source] = entry->second;
+    if (!source || change.position >= acknowledged_position) continue;
+    const KeptVersion* kept = view_.journal.find_version(source->first, source->second);
+    if (kept == nullptr || kept->version != source->second || kept->is_permanent ||
+        kept->expiry_position != max_position || read_attributes(change.path).exists() ||
+        read_attributes(view_.journal.get_content_path(*kept)).link_count != 1) {
+      continue;
+    }
+    KeptVersion expiring = *kept;
+    expiring.expiry_position = change.position;
+    view_.journal.add_version(expiring);
+  }
+  removal_check_cursor_ = entry != entries_.end() ? entry->first : "";
 }
 
 void OutputHistory::save_final_changes() const try {

@@ -38,6 +38,8 @@ class OutputHistory {
   std::vector<OutputChange> list_changes();
   /// The writer's changes since the last call of either function, in program order.
   std::vector<OutputChange> take_new_changes();
+  /// For the writer. Lets the journal's content of some of the renamed outputs that the user has removed expire.
+  void expire_removed_outputs(std::uint64_t acknowledged_position);
   /// For the writer, once its program has ended. See `final_changes_name`.
   void save_final_changes() const;
   /// Returns the file that the catalog has restored for the link `path`, or an empty text. The caller removes it.
@@ -93,6 +95,7 @@ class OutputHistory {
   std::map<SourceKey, Source> sources_;
   std::map<std::string, HiddenFile> hidden_files_;  ///< By path.
   std::vector<OutputChange> new_changes_;
+  std::string removal_check_cursor_;  ///< The key in `entries_` at which expire_removed_outputs() continues.
 };
 
 }  // namespace reprise::files

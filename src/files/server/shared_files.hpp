@@ -22,6 +22,9 @@ class SharedFiles {
   void remove_descriptor(pid_t pid, int descriptor, std::uint64_t position);
   /// The task at `position` maps a snapshot of `id`, which is called `name`.
   void add_snapshot_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position, std::string name);
+  [[nodiscard]] bool is_snapshot_mapping(pid_t pid, std::uint64_t address) const {
+    return snapshot_mappings_.contains({pid, address});
+  }
   /// The program changes `id`. Throws LaunchConflictError if later tasks may use an outdated mapping of it.
   void record_change(FileId id);
   /// The tasks before `position` have finished. Throws as record_change() does.

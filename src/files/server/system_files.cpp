@@ -69,10 +69,7 @@ void append_open_files(pid_t pid, pid_t descriptor_pid, std::vector<OpenFile>& f
   for (const MappedFile& file : list_shared_mappings(pid)) {
     if (file.is_writable) files.push_back({read_file_id(file.path), file.path, true});
   }
-  for (fs::directory_iterator thread(directory / "task", error), end; thread != end; thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
-    for (pid_t child = 0; children >> child;) append_open_files(child, descriptor_pid, files);
-  }
+  for (const pid_t child : list_child_pids(pid)) append_open_files(child, descriptor_pid, files);
 }
 
 }  // namespace
@@ -285,6 +282,26 @@ pid_t read_parent_pid(pid_t pid) try {
   return read_status_field(pid, "\nPPid:", 10);
 } catch (const std::system_error&) {
   return 0;
+}
+
+std::vector<pid_t> list_child_pids(pid_t pid) {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end; thread != end;
+       thread.increment(error)) {
+    std::ifstream children(thread->path() / "children");
+    for (pid_t child = 0; children >> child;) pids.push_back(child);
+  }
+  return pids;
+}
+
+bool has_signal_handler(pid_t pid, int signal_number) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  std::uint64_t mask = 0;
+  for (std::string word; status >> word;) {
+    if (word == "SigCgt:") status >> std::hex >> mask;
+  }
+  return (mask >> (signal_number - 1) & 1U) != 0;
 }
 
 std::vector<MappedFile> list_shared_mappings(pid_t pid) {

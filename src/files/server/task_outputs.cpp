@@ -175,7 +175,8 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (file.source == FileSource::direct) continue;
     // The view has only the path of an output that is not published yet.
     if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
-        !file.is_directory() && (file.source != FileSource::output || file.is_kept)) {
+        !file.is_directory() &&
+        (file.is_kept || (file.source != FileSource::output && !view_.created_outputs.is_of_other_branch(file.path)))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode);
     }
     const auto member_usages = get_descendants(view_.usages, file.path);

@@ -138,6 +138,7 @@ class VersionJournal {
   void release_contents(std::span<const CheckpointKey> kept_checkpoints);
   /// Returns a function that makes the entries so far durable, or throws Error. Any thread may call it.
   std::function<void()> prepare_sync();
+  void add_unsynced_path(const Path& path) { unsynced_paths_.insert(path); }
 
  private:
   void open_directory();

@@ -164,6 +164,8 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
     ++change_count_;
     ++counters_.write_access_count;
   }
+  if (view_.role.is_writer() && !is_declaration && change.kind != FileKind::absent)
+    view_.created_outputs.add_program_file(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   entry = std::move(change);
@@ -284,6 +286,18 @@ void ViewEditor::remove_entry(const FileState& file, const Access& access) {
   mark_removed(file);
 }
 
+FileState ViewEditor::locate_real_inode(FileState source, const std::string& path) {
+  const auto change = view_.changes.find(path);
+  if (source.source == FileSource::output && change != view_.changes.end() &&
+      change->second.first_path == source.first_path && change->second.version == source.version &&
+      read_attributes(path).kind == FileKind::regular && has_kept_content(source) &&
+      read_attributes(path).size == source.size &&
+      (read_file_id(path) == read_file_id(source.location) || is_prefix_of(path, source.location))) {
+    source.location = path;
+  }
+  return source;
+}
+
 void ViewEditor::link_version(const FileState& source, const std::string& path) {
   if (source.location.empty()) {
     throw Error(fmt::format("the program renames {} to {}, but the machine of rank 0 does not have that file",
@@ -386,7 +400,7 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   retire_entry(destination, access);
   view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
   if (view_.role.is_writer()) {
-    link_version(source, destination.path);
+    link_version(locate_real_inode(source, source.path), destination.path);
     view_.keep_version(source, {.is_permanent = true});
   }
   set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
@@ -428,6 +442,12 @@ void ViewEditor::install_version(const std::string& path) {
   const absl::Cleanup cleanup = [&] { unlink(restored_location.c_str()); };
   const bool is_restored = !restored_location.empty() && !has_kept_content(source);
   if (is_restored) static_cast<FileAttributes&>(source) = read_attributes(source.location = restored_location);
+  // See OutputHistory::expire_removed_outputs().
+  if (const KeptVersion* kept = view_.journal.find_version(source.first_path, source.version);
+      source.source == FileSource::output && source.is_kept && source.location.empty() && kept != nullptr &&
+      kept->expiry_position + 1 == view_.changes.at(path).end_position) {
+    return;
+  }
   // Without the journal and the copies, a machine has at most the latest output of each path.
   bool is_available = source.exists();
   if (source.source == FileSource::output && !source.is_kept && !is_restored) {
@@ -440,7 +460,10 @@ void ViewEditor::install_version(const std::string& path) {
   } else {
     source.location.clear();
   }
-  link_version(source, path);
+  const std::string& first_link =
+      installed_versions_.try_emplace({source.first_path, source.version}, path).first->second;
+  const std::string& other_path = first_link != path ? first_link : source.first_path;
+  link_version(other_path != path ? locate_real_inode(source, other_path) : source, path);
 }
 
 bool ViewEditor::has_kept_tree(const FileState& file) {
@@ -520,6 +543,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   }
   directory_attributes_.install_modes();
   installed_paths_.clear();
+  installed_versions_.clear();
   return reopened_files;
 }
 

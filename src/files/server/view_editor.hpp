@@ -104,6 +104,9 @@ class ViewEditor {
   /// Whether a change of the view is accompanied by that of the real entry.
   [[nodiscard]] bool changes_real_entries() const { return view_.role.is_writer() && !is_moving_directory_; }
   void mark_removed(const FileState& file);
+  /// Returns the output `source` with the location `path`, if that is one of its names and the real file has its
+  /// content. The journal's file may be a copy, so a link to that would be a separate inode.
+  FileState locate_real_inode(FileState source, const std::string& path);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
   void keep_original(const std::string& path, const FileView::Change& change);
@@ -129,6 +132,8 @@ class ViewEditor {
   std::map<std::uint64_t, std::string> detached_copies_;
   std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
   std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
+  /// The first installed path of each first path and version, during an installation.
+  std::map<std::pair<std::string, std::uint64_t>, std::string> installed_versions_;
   std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
