@@ -4,6 +4,9 @@ Case: archives-removed-nested-store-reappears. Found by a model tester of the pa
 
 **Symptom.** Under `local`, a store inside a removed store reappears, with status 0.
 
-**Cause.** Not confirmed: the listing of the outer store shows the real `in.part-0` and not the declared `in`, so no removal is recorded.
+**Cause.** At the first use of the outer store, rank 0 recorded its whole tree in the journal. It had not fetched the inner output, so that was recorded
+as absent, and its removal never happened. The listing showed the real `in.part-0` instead.
 
-**Fix.** None, and none was tried. The case is expected to fail.
+**Fix.** Rank 0 fetches the outputs inside a store together with it, and a store's listing omits their parts.
+
+**Cost.** That delivery.

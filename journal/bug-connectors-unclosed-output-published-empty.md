@@ -16,5 +16,5 @@ open. A file that is still open is an error where it is copied. On a shared file
 **Cost.** A listing of the process's descriptors for each output file.
 
 **What remains.** The runtime cannot flush an HDF5 file that outlives its task, a `std::wofstream`, or a `std::ofstream` that is linked statically
-or was moved after its last write. The flush takes no lock of the program. An error on a shared file system would refuse programs that
+or was moved after its last write. An error on a shared file system would refuse programs that
 are right without a fault, or that only leak an unbuffered descriptor. Waiting for the file to be closed would prevent every checkpoint.

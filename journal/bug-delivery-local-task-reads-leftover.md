@@ -12,7 +12,6 @@ without a shared working directory.
 
 **Test.** The case. Its control reads on the machine that has written.
 
-**Cost.** One request to the agent for each local output, and a symbolic link for each path. A task that reads a local output from before an upgrade, or the
-path of a skipped task, also stops the run.
+**Cost.** One request to the agent for each local output, and a symbolic link for each path. A task that reads the path of a skipped task also stops the run.
 
 **Rejected.** Fetching the version: only rank 0 has the catalog.

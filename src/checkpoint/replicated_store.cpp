@@ -241,12 +241,21 @@ Reply ReplicatedStore::repair_copies(Pack& pack) {
 }
 
 void ReplicatedStore::remove_copies(std::span<const Pack> packs) {
+  constexpr std::size_t max_batch_size = 16;
   std::map<NodeId, std::vector<Pack>> held_packs;
   for (const Pack& pack : packs) {
     for (const StoragePeer& holder : list_holders({&pack, 1})) held_packs[holder.id].push_back(pack);
   }
-  for (const StoragePeer& holder : list_holders(packs))
-    call_servers({&holder, 1}, Operation::remove_packs, encode(held_packs[holder.id]));
+  std::vector<StoragePeer> holders = list_holders(packs);
+  std::erase_if(holders, [this](const StoragePeer& holder) { return channel_.is_avoided(holder.id); });
+  for (std::size_t index = 0; index < holders.size(); index += max_batch_size) {
+    const auto batch = std::span(holders).subspan(index, std::min(max_batch_size, holders.size() - index));
+    PackTable batch_packs;
+    for (const StoragePeer& holder : batch) insert_packs(batch_packs, held_packs[holder.id]);
+    std::vector<Pack> pack_list;
+    for (auto& [id, pack] : batch_packs) pack_list.push_back(std::move(pack));
+    call_servers(batch, Operation::remove_packs, encode(pack_list));
+  }
 }
 
 bool ReplicatedStore::is_released(const Pack& pack) {

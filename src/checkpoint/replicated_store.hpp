@@ -31,7 +31,7 @@ class ReplicatedStore {
   bool are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
-  /// Asks each holder once to remove its copies of `packs`. Garbage collection removes those that remain.
+  /// Asks each responsive holder once to remove its copies of `packs`. Garbage collection removes those that remain.
   void remove_copies(std::span<const Pack> packs);
 
   /// Whether release_output_copies() has removed the copies of `pack`.

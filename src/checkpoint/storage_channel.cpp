@@ -107,8 +107,8 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
 
 Duration StorageChannel::get_timeout(NodeId server_id, Operation operation) const {
   if (operation == Operation::receive_message) return no_timeout;
-  const bool is_transfer =
-      operation == Operation::write_chunk || operation == Operation::read_chunk || operation == Operation::read_blocks;
+  const bool is_transfer = operation == Operation::write_chunk || operation == Operation::read_chunk ||
+                           operation == Operation::read_blocks || operation == Operation::remove_packs;
   const auto avoided_count =
       std::ranges::count_if(avoidance_end_times_, [this](const auto& entry) { return is_avoided(entry.first); });
   const bool may_fail_over =

@@ -18,6 +18,7 @@
 #include "cli/slurm.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "files/output_hash.hpp"
 #include "files/server/input_records.hpp"
 #include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
@@ -58,6 +59,7 @@ struct Machine {
   std::unique_ptr<CopySource> source;
   std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();
   bool is_skipped = false;
+  bool may_get_rank_zero = false;  ///< It has node 0, or the last rank 0.
 
   [[nodiscard]] Reply call(const CopyRequest& request) const {
     if (is_skipped && request.kind != CopyRequest::Kind::finish) return {};
@@ -106,7 +108,10 @@ class Collector {
                byte_count_.load(), record_->id.task_count);
     fs::current_path(working_directory);
     // A minority of the machines may not know the newest checkpoint.
-    if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata)) call_all(release);
+    if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata) &&
+        !has_stale_store(stores, base_directory)) {
+      call_all(release);
+    }
     is_complete_ = true;
   }
 
@@ -120,6 +125,21 @@ class Collector {
   [[nodiscard]] bool needs_copies(const CheckpointMetadata& metadata) const {
     if (!are_outputs_local_) return !is_final(record_->id.kind);
     return !has_rank_zero_ && (!is_final(record_->id.kind) || files::has_used_outputs(metadata.input_records));
+  }
+
+  /// Whether the machine on which an extension of the run would load one of the collected `stores` has other content
+  /// at its path, which only the copies can replace.
+  [[nodiscard]] bool has_stale_store(std::span<const OutputRecord> stores, const Path& base_directory) const {
+    for (const Machine& machine : std::span(machines_).subspan(1)) {
+      if (!are_outputs_local_ || !machine.may_get_rank_zero || machine.is_skipped) continue;
+      for (const OutputRecord& store : stores) {
+        const std::string path = base_directory / store.path;
+        const Reply reply = machine.call({.kind = CopyRequest::Kind::hash_store, .paths = {path}});
+        if (!reply.is_success || (!reply.data.empty() && decode<std::uint64_t>(reply.data) != files::hash_output(path)))
+          return true;
+      }
+    }
+    return false;
   }
 
   [[nodiscard]] bool is_released(const OutputRecord& record) const {
@@ -187,9 +207,15 @@ class Collector {
     const StoredState run = select_stored_state(states);
     record_ = decode_commit_record(run.record);
     if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
-    has_rank_zero_ = std::ranges::any_of(deserialize<std::vector<StoredState>>(state_lists[0]), [&](const auto& state) {
-      return state.has_rank_zero && !state.is_shared && state.last_epoch >= record_->epoch;
-    });
+    for (std::size_t index = 0; index < machines_.size(); ++index) {
+      if (state_lists[index].empty()) continue;
+      for (const StoredState& state : deserialize<std::vector<StoredState>>(state_lists[index])) {
+        if (state.is_shared) continue;
+        const bool has_rank_zero = state.has_rank_zero && state.last_epoch >= record_->epoch;
+        has_rank_zero_ |= has_rank_zero && index == 0;
+        machines_[index].may_get_rank_zero |= has_rank_zero || state.node == 0;
+      }
+    }
     are_outputs_local_ = run.are_outputs_local;
     // Without --hosts, this machine is the only one that is asked.
     has_node_majority_ = machines_.size() > 1 || run.is_shared || 2 * states.size() > run.run.node_count;

@@ -13,6 +13,7 @@
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
 #include "files/output_change.hpp"
+#include "files/output_hash.hpp"
 #include "network/endpoint.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -36,6 +37,8 @@ class LocalSource final : public CopySource {
       if (request.kind == CopyRequest::Kind::describe)
         return {true, encode(create_inventory(deserialize<StoredState>(request.run)))};
       if (request.kind == CopyRequest::Kind::read_blocks) return read_any_copy(request);
+      if (request.kind == CopyRequest::Kind::hash_store && disk_.exists(Path(request.paths.at(0)) / ".zgroup"))
+        return {true, encode(files::hash_output(request.paths[0]))};
       if (request.kind == CopyRequest::Kind::release) release_copies(request);
       return {true, ""};
     } catch (const std::exception& error) {

@@ -17,7 +17,8 @@ struct CopyRequest {
     describe,     ///< Returns the CopyInventory of `run`. Later requests ignore the directories of other runs.
     read_blocks,  ///< Returns `blocks` of `pack`.
     release,      ///< Removes the copies up to `epoch` and `position`, and the parts of the stores `paths`.
-    finish        ///< Ends the server, with a failure if `epoch` is 0.
+    finish,       ///< Ends the server, with a failure if `epoch` is 0.
+    hash_store    ///< Returns the files::hash_output() of `paths[0]`, or an empty text if that is no store.
   };
   Kind kind = Kind::describe;
   Pack pack{};

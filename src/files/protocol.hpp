@@ -155,7 +155,7 @@ enum class Operation : std::uint8_t {
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
   report_delivered_output,
-  report_local_output,  ///< From any node. `value` is the position. See note_local_output().
+  report_local_output,  ///< From any node. `value` is the position, `size` the hash. See note_local_output().
 
   // From the same service. See CheckpointOutputs.
   report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.

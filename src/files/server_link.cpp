@@ -157,8 +157,8 @@ std::optional<std::string> get_requested_output() {
 
 void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
 
-void report_local_output(const std::string& path, std::uint64_t position) {
-  if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position}, path);
+void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash) {
+  if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position, hash}, path);
 }
 
 void report_checkpoint(std::uint64_t position) {

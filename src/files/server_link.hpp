@@ -36,7 +36,7 @@ void report_published_outputs();
 void report_stalled_task(const std::string& task);
 
 /// For any thread. See note_local_output().
-void report_local_output(const std::string& path, std::uint64_t position);
+void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
 
 // For any thread of rank 0.
 /// What code outside tasks has done to outputs: the latest change of each path, or all changes since the last call.

@@ -30,6 +30,8 @@ constexpr std::size_t initial_confirmation_count = 8;
 constexpr std::size_t min_confirmation_count = 2;
 constexpr std::size_t max_confirmation_count = 32;
 constexpr std::uint64_t max_group_bytes = std::uint64_t{4} << 20;
+/// After this many bytes of overwriting versions, a node's writer waits until node 0 has handled the superseded copies.
+constexpr std::uint64_t max_unacknowledged_bytes = std::uint64_t{8} << 20;
 
 /// Small outputs that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
 struct OutputGroup {
@@ -230,6 +232,10 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     saved_bytes_ += group->size;
     is_degraded_ = writer_.is_degraded();
     monitor_->notify_all();
+    lock.unlock();
+    if (writer_.get_overwriting_bytes() - acknowledged_bytes_ < max_unacknowledged_bytes) return;
+    relay_.wait_for_publisher();
+    acknowledged_bytes_ = writer_.get_overwriting_bytes();
   }
 
   void set_flushed() {
@@ -253,6 +259,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   OutputContext context_;
   std::optional<std::uint64_t> largest_confirmed_bytes_;  ///< Of one confirmation. For the issuing thread.
+  std::uint64_t acknowledged_bytes_ = 0;  ///< Of OutputWriter::get_overwriting_bytes(). For the thread of jobs_.
   std::atomic<bool> is_flushed_ = true;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.

@@ -112,6 +112,12 @@ bool has_content(Disk& disk, const Path& path, const OutputRecord& record, const
   });
 }
 
+std::uint64_t hash_content(const OutputRecord& record) {
+  std::string checksums;
+  for (const Block& block : record.content) checksums += format_checksum(block.checksum);
+  return compute_checksum(checksums)[0];
+}
+
 void copy_content(Disk& disk, const Path& source, const Path& target, OpenMode mode) {
   const auto source_file = disk.open_file(source, OpenMode::read);
   const auto target_file = disk.open_file(target, mode);

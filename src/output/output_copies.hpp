@@ -26,6 +26,8 @@ std::vector<storage::OutputRecord> expand_links(const storage::OutputRecord& rec
 /// Whether `path` is readable and has the content of `record`. A directory may have further files, and may differ in
 /// `record.replaced_members`.
 bool has_content(Disk& disk, const Path& path, const storage::OutputRecord& record, const BlockReader& read_blocks);
+/// Equal for two files with the same content.
+std::uint64_t hash_content(const storage::OutputRecord& record);
 /// Writes the file `target`, and syncs it.
 void copy_content(Disk& disk, const Path& source, const Path& target, OpenMode mode);
 /// Copies the file or directory `path` into `backup_directory`, under its own ancestors. Does nothing if it is missing.

@@ -109,7 +109,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
   apply_program_changes(true);
-  restore_uncopied_outputs();
+  restore_outdated_outputs(copied_versions);
   verify_versions(copied_versions);
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
@@ -142,15 +142,19 @@ void OutputPublisher::apply_program_changes(bool is_first_call) {
     pool_.submit_job([this, record = std::move(record)](ReplicatedStore& store) { restore_links(store, record); });
 }
 
-void OutputPublisher::restore_uncopied_outputs() {
+void OutputPublisher::restore_outdated_outputs(std::vector<VersionPointer>& unverified_versions) {
   for (const CheckpointId& id : list_checkpoints(context_.options.resume_record.value()))
     files::report_resumed_checkpoint(id.position, id.origin_epoch);
   for (files::OutputChange& launch : files::list_outdated_outputs()) {
     const VersionPointer version = catalog_.find_last_version(launch.path);
-    // After another branch, the catalog has that one's versions.
-    if (launch.location.empty() && version && version->position >= launch.position &&
-        context_.location != OutputLocation::local && catalog_.get_current_record(*version)) {
-      continue;
+    if (version && version->position >= launch.position && catalog_.get_current_record(*version)) {
+      if (context_.location == OutputLocation::local) {
+        // The kept file is the last one that this machine had fetched, which may be an earlier version.
+        files::restore_output(launch.path);
+        unverified_versions.push_back(version);
+        continue;
+      }
+      if (launch.location.empty()) continue;  // After another branch, the catalog may have that one's versions.
     }
     // The catalog is that of the last commit, which may be behind this checkpoint.
     if (!std::exchange(launch.location, {}).empty())
@@ -173,12 +177,14 @@ void OutputPublisher::serve_requests() {
   for (; !is_cancelled_; context_.platform.get_clock().sleep_for(request_poll_interval)) {
     const std::optional<std::string> path = has_catalog_ ? files::get_requested_output() : std::nullopt;
     if (!path) continue;
+    pool_.finish_jobs();  // resume_catalog() may have started that delivery.
     apply_program_changes();
     if (const VersionPointer version = catalog_.find_last_version(*path); version && !catalog_.is_published(*version)) {
       pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
       pool_.finish_jobs();
       remove_markers(0);
-      if (!is_cancelled_ && catalog_.get_current_record(*version)) files::report_local_output(*path, version->position);
+      if (const auto record = catalog_.get_current_record(*version); record && !is_cancelled_)
+        files::report_local_output(*path, version->position, hash_content(*record));
     }
     if (!is_cancelled_) files::report_delivered_output();
   }
@@ -288,12 +294,12 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   }
   keep_overtaken_version(*version, "");
   superseded_packs_.remove_references(catalog_.release_superseded_copies(*version));
-  if (auto packs = superseded_packs_.take_packs(); !packs.empty())
-    pool_.submit_job([packs = std::move(packs)](ReplicatedStore& store) { store.remove_copies(packs); });
+  // The writers of further versions wait for this thread: see ReportRelay::wait_for_publisher().
+  if (const auto packs = superseded_packs_.take_packs(); !packs.empty()) store.remove_copies(packs);
   if (report.is_replicated && !report.is_staged) {
     if (context_.location != OutputLocation::local) return start_delivery(version, std::move(report.record));
     if (std::exchange(local_directory_, target.parent_path()) != target.parent_path())
-      files::report_local_output(target, files::max_position);
+      files::report_local_output(target, files::max_position, 0);
     return;
   }
   if (!report.is_staged) {

@@ -57,8 +57,9 @@ class OutputPublisher {
   void apply_program_changes(bool is_first_call = false);
   /// Starts to restore those of `versions` that are missing or differ.
   void verify_versions(std::span<const VersionPointer> versions);
-  /// Gives the checkpoint's outputs that have no copies their versions back, where the run has replaced them.
-  void restore_uncopied_outputs();
+  /// Gives the checkpoint's outputs that have no copies their versions back, where the run has replaced them. Under
+  /// OutputLocation::local, adds those with copies to `unverified_versions`.
+  void restore_outdated_outputs(std::vector<VersionPointer>& unverified_versions);
   /// Writes the files of `record.links`.
   void restore_links(storage::ReplicatedStore& store, const storage::OutputRecord& record);
   /// Under OutputLocation::local, delivers the outputs that the program or its tasks use on this machine.

@@ -7,6 +7,7 @@
 
 #include "files/output_hash.hpp"
 #include "files/server_link.hpp"
+#include "output/output_copies.hpp"
 #include "output/output_fence.hpp"
 #include "output/output_files.hpp"
 
@@ -82,14 +83,16 @@ std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutpu
   }
   PackTable packs;
   insert_packs(packs, writer.finish_packs());
-  insert_packs(packs, overwriting_writer.finish_packs());
+  const std::vector<Pack> overwriting_packs = overwriting_writer.finish_packs();
+  insert_packs(packs, overwriting_packs);
+  for (const Pack& pack : overwriting_packs) overwriting_bytes_ += pack.size;
   for (OutputReport& report : reports) {
     for (Pack& pack : report.record.packs) pack = get_pack(packs, pack.id);
   }
   for (const StagedOutput& output : outputs) {
     if (output.location == Location::node_directory) context_.disk.remove(output.staging_path.parent_path());
   }
-  publish_locally(outputs);
+  publish_locally(outputs, reports);
   return reports;
 }
 
@@ -138,7 +141,7 @@ std::unique_ptr<File> OutputWriter::open_staged_file(const StagedOutput& output)
   return disk.open_file(output.staging_path.parent_path() / superseded_name, OpenMode::read);
 }
 
-void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
+void OutputWriter::publish_locally(std::span<const StagedOutput> outputs, std::span<const OutputReport> reports) {
   if (std::ranges::count(outputs, Location::local_target, &StagedOutput::location) == 0) return;
   // Only the nodes of this machine can write here. One that joins a newer epoch later removes the staged files.
   const std::string& machine = context_.options.members[context_.options.node_index].machine;
@@ -153,9 +156,10 @@ void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
     return Reply{true, {}};
   });
   std::set<Path> directories;
-  for (const StagedOutput& output : outputs) {
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    const StagedOutput& output = outputs[index];
     if (output.location != Location::local_target) continue;
-    call_unless_fenced(output, [&] { publish_output(output); });
+    call_unless_fenced(output, [&] { publish_output(output, reports[index].record); });
     directories.insert(output.target.parent_path());
   }
   for (const Path& directory : directories) context_.disk.sync_directory(directory);
@@ -164,7 +168,7 @@ void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
   }
 }
 
-void OutputWriter::publish_output(const StagedOutput& output) {
+void OutputWriter::publish_output(const StagedOutput& output, const OutputRecord& record) {
   const Path directory = output.target.parent_path();
   if (directory != exclusive_directory_) remove_older_directories(context_, store_, directory);
   exclusive_directory_ = directory;
@@ -175,7 +179,7 @@ void OutputWriter::publish_output(const StagedOutput& output) {
   }
   supersede_older_versions(output);
   if (call_if_present([&] { rename_to(output.target); }))
-    return files::report_local_output(output.target, output.position);
+    return files::report_local_output(output.target, output.position, hash_content(record));
   open_staged_file(output);  // Throws unless the file was superseded.
 }
 

@@ -20,6 +20,8 @@ class OutputWriter {
 
   /// The positions of `outputs` are ascending, and less than `position`.
   std::vector<storage::OutputReport> save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position);
+  /// The total size of the packs of the outputs whose paths this node had already written.
+  [[nodiscard]] std::uint64_t get_overwriting_bytes() const { return overwriting_bytes_; }
   [[nodiscard]] bool is_degraded() const { return replicator_.is_degraded(); }
 
   // Thread-safe.
@@ -30,8 +32,9 @@ class OutputWriter {
   storage::OutputReport save_output(storage::PackWriter& writer, const StagedOutput& output);
   void replicate_output(storage::PackWriter& writer, const StagedOutput& output, storage::OutputRecord& record);
   std::unique_ptr<File> open_staged_file(const StagedOutput& output);
-  void publish_locally(std::span<const StagedOutput> outputs);
-  void publish_output(const StagedOutput& output);
+  /// `reports` are those of `outputs`, in the same order.
+  void publish_locally(std::span<const StagedOutput> outputs, std::span<const storage::OutputReport> reports);
+  void publish_output(const StagedOutput& output, const storage::OutputRecord& record);
   void supersede_older_versions(const StagedOutput& output);
   void call_unless_fenced(const StagedOutput& output, const std::function<void()>& operation);
 
@@ -39,6 +42,7 @@ class OutputWriter {
   storage::ReplicatedStore store_;
   storage::PackReplicator replicator_;
   absl::flat_hash_set<std::uint64_t> path_hashes_;  ///< Of the files that this node has written recently.
+  std::uint64_t overwriting_bytes_ = 0;
   std::vector<StoragePeer> colocated_agents_;
   Path exclusive_directory_;  ///< The last one from which the temporary directories of older epochs were removed.
 };

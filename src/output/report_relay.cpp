@@ -12,6 +12,7 @@ using namespace storage;
 
 constexpr const char* report_topic = "outputs";
 constexpr const char* flushed_topic = "outputs-flushed";
+constexpr const char* acknowledged_topic = "outputs-acknowledged";
 constexpr std::size_t max_queued_report_count = 4096;
 constexpr Duration coalescing_delay = std::chrono::milliseconds(200);
 
@@ -42,6 +43,13 @@ void ReportRelay::add_reports(std::vector<OutputReport> reports) {
   handle_message({Message::Kind::reports, std::move(reports)});
 }
 
+void ReportRelay::wait_for_publisher() {
+  const std::scoped_lock lock(*monitor_);
+  awaited_count_ = added_count_;
+  monitor_->notify_all();
+  wait_until([this] { return acknowledged_count_ >= awaited_count_; });
+}
+
 void ReportRelay::start_flush() { handle_message({Message::Kind::flush}); }
 
 void ReportRelay::handle_message(Message message) {
@@ -51,6 +59,7 @@ void ReportRelay::handle_message(Message message) {
   std::ranges::move(message.reports, std::back_inserter(reports_));
   if (message.kind == Message::Kind::flush) ++flush_count_;
   if (message.kind == Message::Kind::drain) is_draining_ = true;
+  if (message.waiting_node_index != 0) waiting_children_.push_back(message.waiting_node_index);
   monitor_->notify_all();
 }
 
@@ -68,12 +77,17 @@ void ReportRelay::drain_reports(ReplicatedStore& store) {
 void ReportRelay::forward_reports() {
   std::unique_lock lock(*monitor_);
   const auto is_flush_due = [this] { return flush_count_ > children_.size(); };
-  wait_until([&] { return !reports_.empty() || is_flush_due(); });
+  const auto is_awaited = [this] { return awaited_count_ > acknowledged_count_ || !waiting_children_.empty(); };
+  wait_until([&] { return !reports_.empty() || is_flush_due() || is_awaited(); });
   if (!children_.empty() && publisher_ == nullptr) {
-    monitor_->wait_for(coalescing_delay, [&] { return is_draining_ || is_flush_due() || is_cancelled_; });
+    monitor_->wait_for(coalescing_delay,
+                       [&] { return is_draining_ || is_flush_due() || is_awaited() || is_cancelled_; });
   }
   Message message{is_flush_due() ? Message::Kind::flush : Message::Kind::reports, std::exchange(reports_, {})};
   if (is_flush_due()) flush_count_ = 0;
+  const bool needs_acknowledgement = is_awaited();
+  if (needs_acknowledgement) message.waiting_node_index = context_.options.node_index;
+  const std::vector<std::uint32_t> waiting_children = std::exchange(waiting_children_, {});
   const std::uint64_t count = added_count_;
   lock.unlock();
 
@@ -86,16 +100,23 @@ void ReportRelay::forward_reports() {
   forwarded_count_ = count;
   monitor_->notify_all();
   lock.unlock();
+  if (needs_acknowledgement) {
+    relay_downward(acknowledged_topic, waiting_children);
+    const std::scoped_lock acknowledgement_lock(*monitor_);
+    acknowledged_count_ = count;
+    monitor_->notify_all();
+  }
   if (message.kind == Message::Kind::flush) complete_flush();
 }
 
+void ReportRelay::relay_downward(const char* topic, std::span<const std::uint32_t> children) {
+  if (publisher_ == nullptr) store_.receive_message(topic);
+  for (const std::uint32_t child : children) store_.post_message(child, topic, {});
+}
+
 void ReportRelay::complete_flush() {
-  if (publisher_ != nullptr) {
-    publisher_->flush_outputs();
-  } else {
-    store_.receive_message(flushed_topic);
-  }
-  for (const std::uint32_t child : children_) store_.post_message(child, flushed_topic, {});
+  if (publisher_ != nullptr) publisher_->flush_outputs();
+  relay_downward(flushed_topic, children_);
   on_flushed_();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "checkpoint/replicated_store.hpp"
@@ -21,6 +22,8 @@ class ReportRelay {
   void start_forwarding();
   /// Blocks while the queue is full.
   void add_reports(std::vector<storage::OutputReport> reports);
+  /// Blocks until the publisher has processed the reports that were added here.
+  void wait_for_publisher();
   /// Blocks until the reports that were added here or posted by a child are passed on. `store` is the caller's.
   void drain_reports(storage::ReplicatedStore& store);
   /// Once all nodes have called this, node 0 publishes all that they have reported.
@@ -32,11 +35,14 @@ class ReportRelay {
     enum class Kind : std::uint8_t { reports, flush, drain };
     Kind kind = Kind::reports;
     std::vector<storage::OutputReport> reports{};
-    static auto get_fields(auto& self) { return std::tie(self.kind, self.reports); }
+    std::uint32_t waiting_node_index = 0;  ///< The sender, if it waits for an acknowledgement. Otherwise 0.
+    static auto get_fields(auto& self) { return std::tie(self.kind, self.reports, self.waiting_node_index); }
   };
 
   void handle_message(Message message);
   void forward_reports();
+  /// Waits for the parent's message of `topic`, unless this is node 0, and passes it on to `children`.
+  void relay_downward(const char* topic, std::span<const std::uint32_t> children);
   void complete_flush();
   /// Requires the lock.
   void wait_until(const std::function<bool()>& is_ready);
@@ -53,6 +59,9 @@ class ReportRelay {
   std::vector<storage::OutputReport> reports_;
   std::uint64_t added_count_ = 0;
   std::uint64_t forwarded_count_ = 0;
+  std::uint64_t awaited_count_ = 0;  ///< The added_count_ at the last wait_for_publisher().
+  std::uint64_t acknowledged_count_ = 0;
+  std::vector<std::uint32_t> waiting_children_;
   std::size_t flush_count_ = 0;  ///< Among this node and its children.
   bool is_draining_ = false;
   bool is_cancelled_ = false;

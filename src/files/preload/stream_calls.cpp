@@ -138,12 +138,17 @@ Result add_to_file_buffer(std::filebuf* buffer, Arguments... arguments) {
   if (address == nullptr) address = NextSymbol<Name>::get_address();
   // The virtual table identifies the library even after a tail call.
   if (address == nullptr) address = dlsym(find_library(Name.text.data(), virtual_table), Name.text.data());
-  if (const std::FILE* stream = FileBuffer::get_stream(*buffer);
-      stream != nullptr && DescriptorTable<void*>::contains(stream->_fileno)) {
+  std::FILE* stream = FileBuffer::get_stream(*buffer);
+  if (stream != nullptr && DescriptorTable<void*>::contains(stream->_fileno)) {
     file_buffers[stream->_fileno].store(buffer, std::memory_order_relaxed);
     virtual_tables[stream->_fileno].store(virtual_table, std::memory_order_relaxed);
   }
-  return reinterpret_cast<Result (*)(std::filebuf*, Arguments...)>(address.load())(buffer, arguments...);
+  // The next task may use or close a buffer while flush_file_buffer() writes it for the previous one.
+  const bool needs_lock = stream != nullptr && is_in_task();
+  if (needs_lock) flockfile(stream);
+  const Result result = reinterpret_cast<Result (*)(std::filebuf*, Arguments...)>(address.load())(buffer, arguments...);
+  if (needs_lock) funlockfile(stream);
+  return result;
 }
 
 /// A nested statement must not look up its unit, whose lock the outer statement may hold.
@@ -166,7 +171,12 @@ bool reprise::files::flush_file_buffer(std::FILE* stream) {
   const bool is_owner = process_vm_readv(getpid(), &destination, 1, &source, 1, 0) == std::ssize(bytes) &&
                         FileBuffer::get_virtual_table(copy) == virtual_tables[stream->_fileno] &&
                         FileBuffer::get_stream(copy) == stream;
-  return !is_owner || buffer->pubsync() == 0;
+  if (!is_owner) return true;
+  flockfile(stream);
+  errno = 0;  // It stays 0 if another task has just closed the buffer, which has then been written.
+  const bool is_written = buffer->pubsync() == 0 || errno == 0;
+  funlockfile(stream);
+  return is_written;
 }
 
 void reprise::files::report_task_write(int descriptor) {

@@ -97,7 +97,9 @@ CheckpointOutputs::CheckpointOutputs(FileView& view, RealFiles& real_files) : vi
 
 void CheckpointOutputs::examine_checkpoints() {
   if (std::exchange(examined_epoch_, view_.role.epoch) == view_.role.epoch) return;
-  examination_time_ = get_file_time();
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &time);  // The modification time of a later change is not below this clock.
+  examination_time_ = time.tv_sec * nanoseconds_per_second + time.tv_nsec;
   checkpoints_ahead_.clear();
   view_.journal.read_new_entries({});
   for (const CheckpointKey checkpoint : list_checkpoints()) {
@@ -284,7 +286,7 @@ void CheckpointOutputs::prepare_removal(std::string path) try {
   const FileAttributes file = read_attributes(path);
   if (file.is_directory() && !is_store(path)) {
     for (const auto& [name, kind] : read_directory(path)) prepare_removal(fmt::format("{}/{}", path, name));
-  } else if (file.kind != FileKind::symlink && file.modification_time <= examination_time_) {
+  } else if (file.kind != FileKind::symlink && file.modification_time < examination_time_) {
     keep_output(path, "", [this](CheckpointKey checkpoint) { return checkpoints_ahead_.contains(checkpoint); });
   }
 } catch (const std::runtime_error&) {  // As in add_checkpoint().

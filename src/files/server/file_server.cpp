@@ -551,7 +551,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::get_requested_output:
       return {.text = view_.output_requests.get_requested_path()};
     case Operation::report_local_output:
-      if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value);
+      if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
       return {};
     case Operation::report_delivered_output:
       view_.output_requests.finish_request();

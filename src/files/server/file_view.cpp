@@ -426,6 +426,11 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
   }
   require_publication(file, access);
   require_delivery(file, access);
+  // The journal is about to record the outputs inside a store too.
+  for (const auto& [path, change] : get_descendants(changes, file.path)) {
+    if (change.source == FileSource::output)
+      require_delivery({{}, path, FileSource::output, "", change.first_path, change.version}, access);
+  }
   resolve_version(file, false, internal_access);
   keep_tree(file, {});
   file.is_complete = file.is_directory();
@@ -571,7 +576,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   std::set<std::string> original_names;
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
-    if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
+    if (name.starts_with(hidden_name_prefix) || path == options.run_directory ||
+        (directory.source == FileSource::output && is_store_part(*this, path))) {
       kind = FileKind::absent;
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;

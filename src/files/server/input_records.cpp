@@ -19,6 +19,7 @@ constexpr const char* original_sizes_key = "/";
 constexpr const char* skipped_versions_key = "..";
 constexpr const char* directories_key = ".";
 constexpr const char* output_use_key = "./";
+constexpr const char* resumes_key = "../";
 
 constexpr std::size_t max_former_directory_count = 16;
 
@@ -175,6 +176,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   std::erase_if(writer_records_.skipped_versions, [&](std::uint64_t version) { return version > position; });
   has_used_outputs_ |= document.contains(output_use_key);
   is_resume_ = is_resume;
+  resumes_ = document.value(resumes_key, std::vector<Resume>());
+  if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch});
   ++record_count_;
   for (auto& [path, known] : known_records_) {
     // Issuing runs ahead, so a checkpoint also has records from after its position.
@@ -209,6 +212,20 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     }
     hashes_.start_hashing(path, known.fingerprint);
   }
+}
+
+bool InputRecords::is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const {
+  return std::ranges::any_of(resumes_, [&](const Resume& resume) {
+    const auto [start_position, origin_epoch, first_epoch] = resume;
+    return epoch < first_epoch && (epoch > origin_epoch || position >= start_position);
+  });
+}
+
+bool InputRecords::precedes_upgrade(std::uint64_t position) const {
+  return std::ranges::any_of(resumes_, [&](const Resume& resume) {
+    const auto [start_position, origin_epoch, first_epoch] = resume;
+    return origin_epoch == 0 && position < start_position;
+  });
 }
 
 bool InputRecords::has_all_inputs() const {
@@ -298,6 +315,7 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
   if (has_used_outputs_) document[output_use_key] = true;
+  if (!resumes_.empty()) document[resumes_key] = resumes_;
   nlohmann::json& directories = document[directories_key] = nlohmann::json::array({working_directory_});
   for (const std::string& directory : former_directories_) {
     if (directories.size() <= max_former_directory_count) directories.push_back(directory);
@@ -329,7 +347,7 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   Records records;
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
-        entry.key() == skipped_versions_key || entry.key() == output_use_key)
+        entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

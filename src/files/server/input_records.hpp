@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <set>
@@ -99,9 +100,15 @@ class InputRecords {
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
+  /// Whether the task that `epoch` has run at `position` is outside this history, since a resume has started before it.
+  [[nodiscard]] bool is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const;
+  /// Whether version 0.4.0 or an earlier one has run the task at `position` of this history.
+  [[nodiscard]] bool precedes_upgrade(std::uint64_t position) const;
 
  private:
   using Records = std::map<std::string, InputRecord>;
+  /// The position and the origin epoch of the checkpoint, and the epoch that has continued it.
+  using Resume = std::array<std::uint64_t, 3>;
 
   void add_own_record(const std::string& path, InputRecord record);
   /// Repeats the known records of files outside the working directory for the paths to which they may have moved.
@@ -130,6 +137,7 @@ class InputRecords {
   std::set<std::string> read_paths_;  ///< By an earlier invocation, even if their changes are accepted.
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
+  std::vector<Resume> resumes_;          ///< Those of this history, in their order.
   std::string executable_path_;
   bool has_used_outputs_ = false;
   bool is_resume_ = false;

@@ -1,26 +1,53 @@
 #include "files/server/local_publications.hpp"
 
+#include <fmt/format.h>
+
+#include <sstream>
+
 #include "files/output_change.hpp"
 
 namespace reprise::files {
 namespace {
 
-/// A symbolic link to a position.
+constexpr std::size_t max_publication_count = 16;
+
+struct LocalPublication {
+  std::uint64_t position = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t hash = 0;
+};
+
+/// A symbolic link whose text has the last LocalPublication of each epoch, beginning with that of the real file.
 Path get_link(FileView& view, const std::string& path) {
   return view.journal.get_output_directory() / view.get_note_name("local", get_parent_path(path) + "/.") /
          view.get_note_name("path", path);
 }
 
+std::vector<LocalPublication> read_publications(const Path& link) {
+  std::error_code ignored;
+  std::istringstream text(read_symlink(link, ignored));
+  std::vector<LocalPublication> publications;
+  for (LocalPublication entry; text >> entry.position >> entry.epoch >> entry.hash;) publications.push_back(entry);
+  return publications;
+}
+
 }  // namespace
 
 // Without the note, a task that reads the output stops the run.
-void note_local_output(FileView& view, const std::string& path, std::uint64_t position) {
+void note_local_output(FileView& view, const std::string& path, std::uint64_t position, std::uint64_t hash) {
   const Path link = get_link(view, path);
   std::error_code ignored;
   create_directories(link.parent_path(), ignored);
   if (position == max_position) return;
+  std::vector<LocalPublication> publications = read_publications(link);
+  std::erase_if(publications, [&](const LocalPublication& entry) { return entry.epoch == view.role.epoch; });
+  publications.insert(publications.begin(), {position, view.role.epoch, hash});
+  publications.resize(std::min(publications.size(), max_publication_count));
+  std::string text;
+  for (const LocalPublication& entry : publications)
+    text += fmt::format("{} {} {} ", entry.position, entry.epoch, entry.hash);
   remove(link, ignored);
-  create_symlink(std::to_string(position), link, ignored);
+  create_symlink(text, link, ignored);
 }
 
 bool is_in_local_directory(FileView& view, const std::string& path) {
@@ -28,12 +55,22 @@ bool is_in_local_directory(FileView& view, const std::string& path) {
 }
 
 bool has_local_version(FileView& view, const FileState& file, std::uint64_t position) {
-  std::error_code error;
-  const std::uint64_t task_position =
-      std::strtoull(read_symlink(get_link(view, file.first_path), error).c_str(), nullptr, 10);
+  const std::vector<LocalPublication> publications = read_publications(get_link(view, file.first_path));
   view.journal.write_note(usage_note_name, 1);  // An extension of the run needs the links too.
-  // The points of an index launch have successive positions. A failed epoch may have published a later version.
-  return !error && task_position + 1 >= file.version && task_position < position;
+  // Version 0.4.0 wrote no notes, so only the file itself shows that it has published the output here.
+  if (publications.empty()) return view.records.precedes_upgrade(file.version - 1);
+  // The points of an index launch have successive positions. A failed epoch or another branch may have published since.
+  return std::ranges::any_of(publications, [&](const LocalPublication& entry) {
+    return entry.position + 1 >= file.version && entry.position < position && entry.hash == publications.front().hash &&
+           !view.records.is_of_other_branch(entry.position, entry.epoch);
+  });
+}
+
+bool is_store_part(const FileView& view, const std::string& path) {
+  const std::size_t offset = path.rfind(part_suffix);
+  if (!view.options.are_outputs_local || offset == std::string::npos || view.changes.contains(path)) return false;
+  const auto store = view.usages.find(path.substr(0, offset));
+  return store != view.usages.end() && store->second.output_version != 0;
 }
 
 void remove_store_part(const FileView& view, const FileState& file) {

@@ -477,6 +477,7 @@ void ViewEditor::link_tree(const FileState& file) {
   if (!file.is_directory()) {
     if (read_attributes(file.path) == file) return;
     back_up_file(view_, file.path, file.location);
+    real_files_.prepare_removal(file.path);  // Before the temporary file of link_version() changes the store.
     return link_version(file, file.path);
   }
   for (const auto& [name, kind] : view_.list_directory(file, internal_access))

@@ -1,6 +1,6 @@
-"""Bug: A look-up of t1 gets the size of t0, on other nodes and in a fast-forward (false divergence).
+"""Bug: A look-up of ts1 gets the size of ts0, on other nodes and in a fast-forward (false divergence).
 
-Trigger: separate disks, no fault. Output names of up to 3 bytes differ in their last byte, so their keys collide.
+Trigger: separate disks, no fault. Output names of 3 bytes differ in their last byte, so their keys collide.
 The run is extended. The control uses longer names.
 """
 
@@ -11,7 +11,7 @@ from harness.verdict import Verdict, select_outcome
 
 def check_extension(scenario: Scenario) -> Verdict:
     program = scenario.build_program("model.cpp")
-    name_prefix = "output-" if scenario.is_control else "t"
+    name_prefix = "output-" if scenario.is_control else "ts"
     expected_lines, _ = scenario.run_reference([program, 2, name_prefix], is_sequential=True)
     run = Cluster(scenario, 3)
     status = run.run_to_end([], [program, 1, name_prefix])
