@@ -1,4 +1,4 @@
-"""Usage: model.py KIND [control]. Tasks keep an existing input open or mapped, which `main` overwrites without waiting."""
+"""Usage: model.py KIND [control]. Tasks keep an existing input open or mapped, which `main` then overwrites."""
 import functools
 import mmap
 import os
