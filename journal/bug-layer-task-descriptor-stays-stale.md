@@ -18,6 +18,11 @@ the server returns the snapshot of that task's launch, which replaces the descri
 - branches-kept-descriptor-reads-recreated-file: a new file reused the inode number. The token now includes the position of its creation.
 - branches-kept-descriptor-slows-tasks: each task made a request, which took 40 times as long. The file's change time now saves it.
 
+**A mistake of the lock** (branches-kept-descriptor-slows-concurrent-launches; found by CI, where the first of those cases timed out now and then).
+With free cores, the tasks of two launches took turns at the lock, and each read made up to two requests to the server: over 15 s instead of 1 s.
+It looked like a hang, and never showed on an overloaded machine, where one worker runs at a time; real-time priority showed it in 8 of 8 runs.
+A task that needs another snapshot now waits, for at most 50 ms, until the descriptor has been unused for 0.2 ms. Only the time depends on that.
+
 **Rejected.** Updating the snapshot in place would change it under earlier tasks. Renewing all kept descriptors when a task starts would let an
 unrelated later task move them.
 

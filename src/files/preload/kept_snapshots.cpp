@@ -12,6 +12,7 @@ namespace {
 DescriptorTable<std::uint64_t> tokens;
 DescriptorTable<std::uint64_t> positions;  ///< Of the last task that has used each snapshot.
 DescriptorTable<pid_t> locking_pids;       ///< A forked child takes a lock over.
+DescriptorTable<std::uint64_t> unlock_microseconds;
 DescriptorTable<dev_t> snapshot_devices;
 DescriptorTable<ino_t> snapshot_inodes;
 
@@ -41,11 +42,26 @@ Validity* find_validity(int descriptor) {
   return nullptr;
 }
 
-bool is_valid(const Validity& entry, std::uint64_t token, std::uint64_t position) {
+bool is_snapshot_valid(int descriptor, std::uint64_t position) {
+  const Validity* entry = find_validity(descriptor);
   struct stat status {};
-  return entry.token == token && entry.position <= position &&
-         syscall(SYS_newfstatat, AT_FDCWD, entry.location.data(), &status, 0) == 0 &&
-         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec == entry.change_time;
+  return entry != nullptr && entry->file_id == read_file_id(descriptor) && entry->token == tokens[descriptor] &&
+         entry->position <= position && syscall(SYS_newfstatat, AT_FDCWD, entry->location.data(), &status, 0) == 0 &&
+         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec == entry->change_time;
+}
+
+/// Lets the tasks of another launch finish a series of reads first. Alternating with them would take a request to the
+/// server for each read. Returns true if it has already found the snapshot valid for `position`.
+bool lock_descriptor(int descriptor, std::uint64_t position) {
+  constexpr unsigned idle_microseconds = 200;
+  constexpr unsigned max_delay_microseconds = 50'000;
+  for (const std::uint64_t deadline = get_microseconds() + max_delay_microseconds;; usleep(idle_microseconds)) {
+    for (const pid_t pid = getpid(); locking_pids[descriptor].exchange(pid) == pid;) sched_yield();
+    if (positions[descriptor] == position) return false;
+    if (get_microseconds() > std::min(unlock_microseconds[descriptor] + idle_microseconds, deadline)) return false;
+    if (is_snapshot_valid(descriptor, position)) return true;
+    locking_pids[descriptor] = 0;
+  }
 }
 
 void renew_for_task(int descriptor, std::uint64_t position) {
@@ -53,9 +69,7 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   const DescriptorKind kind = get_descriptor_kind(descriptor);
   if (!kind.is_from_task) tokens[descriptor] = 0;
   const std::uint64_t token = tokens[descriptor];
-  if (token == 0) return;
-  Validity* entry = find_validity(descriptor);
-  if (entry != nullptr && entry->file_id == read_file_id(descriptor) && is_valid(*entry, token, position)) return;
+  if (token == 0 || is_snapshot_valid(descriptor, position)) return;
   ReceivedReply reply;
   call_server({Operation::renew_snapshot, {.scope = Scope::task, .position = position}, {descriptor}, 0, token}, "", "",
               reply);
@@ -63,6 +77,7 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   if (reply.descriptor >= 0 || reply.status.snapshot_id != FileId{})
     set_snapshot_id(descriptor, reply.status.snapshot_id);
   syscall(SYS_close, reply.descriptor);
+  Validity* entry = find_validity(descriptor);
   if (entry == nullptr) return;
   entry->token = reply.text[0] != '\0' ? token : 0;
   entry->file_id = read_file_id(descriptor);
@@ -111,15 +126,17 @@ SnapshotLock::SnapshotLock(int descriptor) {
     return;
   }
   descriptor_ = descriptor;
-  for (const pid_t pid = getpid(); locking_pids[descriptor].exchange(pid) == pid;) sched_yield();
+  const bool is_valid = lock_descriptor(descriptor, caller.position);
   const bool was_live = end_live_file(descriptor);
-  if (positions[descriptor].exchange(caller.position) != caller.position || was_live)
+  if ((positions[descriptor].exchange(caller.position) != caller.position || was_live) && !is_valid)
     renew_for_task(descriptor, caller.position);
   errno = previous_error;
 }
 
 SnapshotLock::~SnapshotLock() {
-  if (descriptor_ >= 0) locking_pids[descriptor_] = 0;
+  if (descriptor_ < 0) return;
+  unlock_microseconds[descriptor_] = get_microseconds();
+  locking_pids[descriptor_] = 0;
 }
 
 }  // namespace reprise::files

@@ -253,11 +253,13 @@ bool is_in_library(const void* address, std::initializer_list<const char*> names
   return dl_iterate_phdr(is_match, &query) != 0;
 }
 
-std::uint64_t get_milliseconds() {
+std::uint64_t get_microseconds() {
   timespec time{};
   clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
 }
+
+std::uint64_t get_milliseconds() { return get_microseconds() / 1000; }
 
 FileId read_file_id(int descriptor) {
   struct stat status {};

@@ -60,6 +60,7 @@ std::size_t copy_launch_variables(const char** variables, std::size_t capacity);
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
 /// Whether `address` is in a library whose path contains one of `names`. It takes a lock.
 bool is_in_library(const void* address, std::initializer_list<const char*> names);
+std::uint64_t get_microseconds();
 std::uint64_t get_milliseconds();
 /// `descriptor` may be AT_FDCWD. Returns zeros if it is invalid.
 FileId read_file_id(int descriptor);
