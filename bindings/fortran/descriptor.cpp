@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 namespace reprise::bindings {
 namespace {
@@ -25,16 +26,79 @@ bool is_integral_type(CFI_type_t type) {
 #endif
 }
 
-/// The bytes of one character, or 0 for another type.
-std::size_t get_character_size(Descriptor array) {
-  if (array == nullptr) return 0;
+/// The descriptor of a type(*) argument has the kind 1 for every character variable.
+bool is_text_variable(const CFI_cdesc_t& array) {
 #ifdef CFI_type_mask
-  if ((array->type & CFI_type_mask) == CFI_type_Character) return array->type >> CFI_type_kind_shift;
+  return (array.type & CFI_type_mask) == CFI_type_Character;
+#else
+  return array.type == CFI_type_char;
 #endif
-  return array->type == CFI_type_char ? 1 : 0;
 }
 
-bool is_int8_scalar(Descriptor array) { return array != nullptr && array->rank == 0 && array->type == CFI_type_int8_t; }
+/// Whether `length` characters of the scalar `text` have the kind 4, which only their values show.
+bool is_wide_text(const CFI_cdesc_t& text, std::size_t length) {
+  constexpr char32_t max_code_point = 0x10FFFF;
+  if (text.type == CFI_type_int32_t) return true;
+  if (!is_text_variable(text) || text.elem_len % sizeof(char32_t) != 0 ||
+      reinterpret_cast<std::uintptr_t>(text.base_addr) % alignof(char32_t) != 0)
+    return false;
+  const std::size_t parent_length = text.elem_len / sizeof(char32_t);
+  // The first code of a shorter text of the kind 1 includes the bytes after it. A component may lack its parent_length.
+  const bool is_decidable = parent_length == 0 ? length >= sizeof(char32_t) : length > 1 && length < parent_length;
+  if (length != parent_length && !is_decidable) return false;
+  return std::ranges::all_of(std::span(static_cast<const char32_t*>(text.base_addr), length), [&](char32_t code) {
+    return code <= max_code_point && (code != 0 || length == parent_length);
+  });
+}
+
+bool are_zero(std::span<const std::size_t> lengths) {
+  return std::ranges::all_of(lengths, [](std::size_t length) { return length == 0; });
+}
+
+constexpr int substring_penalty = 1;
+constexpr int rare_form_penalty = 2;
+constexpr int impossible_penalty = 100;
+
+/// How unlikely it is that gfortran has appended `length`, or no length, for `argument`.
+int compute_length_penalty(Descriptor argument, std::optional<std::size_t> length) {
+  const bool is_variable = argument != nullptr && is_text_variable(*argument);
+  if (!length) return is_variable ? impossible_penalty : 0;
+  if (argument == nullptr) return *length == 0 ? 0 : rare_form_penalty;  // A deallocated text keeps its length.
+  const std::size_t size = argument->elem_len;
+  if (is_variable && (size == 0 || size == *length || size == *length * sizeof(char32_t))) return 0;
+  if (argument->rank != 0 || (is_variable && *length > size)) return impossible_penalty;
+  if (is_variable) return *length == 0 ? rare_form_penalty : substring_penalty;
+  if (argument->type == CFI_type_int8_t) return *length == 0 ? rare_form_penalty : 0;
+  return argument->type == CFI_type_int32_t && *length != 0 ? rare_form_penalty : impossible_penalty;
+}
+
+/// Returns the length of each present text in `arguments`, from the most likely assignment of `lengths` to them.
+std::vector<std::optional<std::size_t>> assign_lengths(std::span<const Descriptor> arguments,
+                                                       std::span<const std::size_t> lengths) {
+  std::vector<std::optional<std::size_t>> best_assignment;
+  std::vector<std::optional<std::size_t>> assignment(arguments.size());
+  int min_penalty = impossible_penalty;
+  bool is_ambiguous = true;
+  for (unsigned text_mask = 0; text_mask < 1U << arguments.size(); ++text_mask) {
+    int penalty = 0;
+    std::size_t text_count = 0;
+    for (std::size_t index = 0; index < arguments.size() && penalty <= min_penalty; ++index) {
+      const auto length = (text_mask >> index & 1) != 0 ? std::optional(lengths[text_count++]) : std::nullopt;
+      penalty += compute_length_penalty(arguments[index], length);
+      assignment[index] = arguments[index] != nullptr ? length : std::nullopt;
+    }
+    if (penalty > min_penalty || !are_zero(lengths.subspan(text_count))) continue;
+    is_ambiguous = penalty == min_penalty && (is_ambiguous || assignment != best_assignment);
+    min_penalty = penalty;
+    best_assignment = assignment;
+  }
+  if (is_ambiguous) {
+    throw UsageError(
+        "gfortran passes the length of a character expression or an unallocated text so that it may belong to another "
+        "argument: pass an allocated character variable instead");
+  }
+  return best_assignment;
+}
 
 reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
   switch (array.type) {
@@ -111,25 +175,17 @@ void ArrayPacker::copy_back() const {
 }
 
 void TextLengths::correct_descriptors(std::span<Descriptor> arguments, std::span<const std::size_t> lengths) {
-  while (!lengths.empty() && lengths.back() == 0) lengths = lengths.first(lengths.size() - 1);
-  const std::size_t variable_count = std::ranges::count_if(arguments, get_character_size);
-  const bool has_expressions = lengths.size() > variable_count;
-  if (has_expressions && lengths.size() != variable_count + std::ranges::count_if(arguments, is_int8_scalar)) {
-    throw UsageError(
-        "gfortran cannot pass a character expression together with an empty text or an int8 scalar: assign the "
-        "expression to a variable");
-  }
-  for (Descriptor& argument : arguments) {
-    const std::size_t character_size = has_expressions && is_int8_scalar(argument) ? 1 : get_character_size(argument);
-    if (character_size == 0 || lengths.empty()) continue;
-    if (argument->rank == 0) {
-      auto* text = reinterpret_cast<CFI_cdesc_t*>(&descriptors_.emplace_front());
-      text->base_addr = argument->base_addr;
-      text->elem_len = lengths.front() * character_size;
-      text->type = CFI_type_char;
-      argument = text;
-    }
-    lengths = lengths.subspan(1);
+  if (are_zero(lengths)) return;
+  const std::vector<std::optional<std::size_t>> assignment = assign_lengths(arguments, lengths);
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    Descriptor& argument = arguments[index];
+    const std::optional<std::size_t> length = assignment[index];
+    if (!length || argument->rank != 0) continue;
+    auto* text = reinterpret_cast<CFI_cdesc_t*>(&descriptors_.emplace_front());
+    text->base_addr = argument->base_addr;
+    text->elem_len = *length * (is_wide_text(*argument, *length) ? sizeof(char32_t) : 1);
+    text->type = CFI_type_char;
+    argument = text;
   }
 }
 

@@ -52,9 +52,9 @@ class ArrayPacker {
 };
 
 /// Corrects the descriptors of the type(*) arguments of a module procedure. gfortran gives a substring the length of
-/// its parent, and a character expression the type int8. Up to version 12, it also appends the true length of each
-/// character argument to the call, although the procedure expects none. So they arrive as the lengths of the absent
-/// character arguments that end its list. Other compilers leave those at 0.
+/// its parent, and a character expression the type int8, or int32 for the kind 4. Up to version 12, it also appends the
+/// true length of each character argument, even an absent one, although the procedure expects none. So they arrive as
+/// the lengths of the absent character arguments that end its list. Other compilers leave those at 0.
 class TextLengths {
  public:
   /// Replaces elements of `arguments` by descriptors that this object owns. Throws if `lengths` are ambiguous.

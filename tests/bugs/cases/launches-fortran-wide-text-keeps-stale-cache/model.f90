@@ -1,0 +1,36 @@
+module tasks
+  use, intrinsic :: iso_c_binding
+  use reprise
+  implicit none
+contains
+  type(c_ptr) function build_object(inputs)
+    type(reprise_task), intent(in) :: inputs
+    print '(a)', 'built'
+    build_object = c_null_ptr
+  end function
+
+  subroutine keep_object(object)
+    type(c_ptr), value :: object
+  end subroutine
+
+  subroutine get_object(name, suffix)
+    character(*), intent(in) :: name
+    character(*), intent(in), optional :: suffix
+    character(kind=VARIANT, len=4) :: text
+    type(c_ptr) :: object
+    text = name
+    object = reprise_get_cached(1, build_object, keep_object, text)
+  end subroutine
+
+  subroutine use_cache(task)
+    type(reprise_task), intent(in) :: task
+    call get_object('tide')
+    call get_object('tidy')
+  end subroutine
+end module
+
+program model
+  use tasks
+  call reprise_initialize()
+  call reprise_launch(reprise_define_task('use_cache', use_cache))
+end program
