@@ -4,13 +4,17 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <cstdlib>
 #include <map>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -31,18 +35,33 @@ extern "C" std::int32_t reprise_fortran_open_unit(const char* path, std::size_t 
 namespace reprise::bindings {
 namespace {
 
-template <class Parameter>
-auto find_function(const char* name) {
-  return reinterpret_cast<void (*)(Parameter*)>(dlsym(RTLD_NEXT, name));
+template <class Function>
+Function* find_function(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
+
+template <class Integer>
+using ExecuteCommandLine = void(const char* command, const Integer* should_wait, Integer* exit_status,
+                                Integer* command_status, char* message, std::size_t command_length,
+                                std::size_t message_length);
 
 /// Resolved when the library is loaded: a later dlsym() would clear dlerror(), and wait for a running dlopen().
 struct FortranLibrary {
-  void (*start_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write");
-  void (*finish_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write_done");
-  void (*run_flush)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_flush");
-  void (*flush_unit)(std::int32_t*) = find_function<std::int32_t>("_gfortran_flush_i4");
-  void (*flush_int64_unit)(std::int64_t*) = find_function<std::int64_t>("_gfortran_flush_i8");
+  using StatementFunction = void(FortranStatement*);
+  using SystemFunction = void(const char* command, std::int32_t* status, std::size_t length);
+  using ErrorFunction = void(const char* format, ...);
+
+  StatementFunction* start_write = find_function<StatementFunction>("_gfortran_st_write");
+  StatementFunction* finish_write = find_function<StatementFunction>("_gfortran_st_write_done");
+  StatementFunction* run_flush = find_function<StatementFunction>("_gfortran_st_flush");
+  void (*flush_unit)(std::int32_t*) = find_function<void(std::int32_t*)>("_gfortran_flush_i4");
+  void (*flush_int64_unit)(std::int64_t*) = find_function<void(std::int64_t*)>("_gfortran_flush_i8");
+  ExecuteCommandLine<std::int32_t>* execute_command =
+      find_function<ExecuteCommandLine<std::int32_t>>("_gfortran_execute_command_line_i4");
+  ExecuteCommandLine<std::int64_t>* execute_int64_command =
+      find_function<ExecuteCommandLine<std::int64_t>>("_gfortran_execute_command_line_i8");
+  SystemFunction* call_system = find_function<SystemFunction>("_gfortran_system_sub");
+  ErrorFunction* report_error = find_function<ErrorFunction>("_gfortran_runtime_error");
 };
 
 [[gnu::constructor]] const FortranLibrary& get_library() {
@@ -65,6 +84,7 @@ class StandardUnit {
  public:
   constexpr StandardUnit(std::int32_t number, int descriptor) : number_(number), descriptor_(descriptor) {}
 
+  [[nodiscard]] std::int32_t get_number() const { return number_; }
   [[nodiscard]] bool has_number(std::int32_t unit) const { return unit == number_ || unit == substitute_number_; }
 
   /// Precedes a statement on `unit`, which it may replace. A task waits only while the program makes progress.
@@ -212,6 +232,37 @@ void call_flush(void (*flush)(Number*), const Number* unit) {
   flush_numbered_unit(&number, [&] { flush(&number); });
 }
 
+/// Returns the wait status of a task's `command`. libgfortran would first flush all units, by a hidden function.
+int run_task_command(std::string_view command) {
+  for (const StandardUnit& unit : standard_units) {
+    const std::int32_t number = unit.get_number();
+    call_flush(get_library().flush_unit, &number);
+  }
+  get_written_units().flush_units();
+  return std::system(
+      std::string(command.substr(0, command.find_last_not_of(' ') + 1)).c_str());  // NOLINT(cert-env33-c)
+}
+
+/// The results and errors are those of `execute`, which is libgfortran's EXECUTE_COMMAND_LINE.
+template <class Integer>
+void execute_command_line(ExecuteCommandLine<Integer>* execute, std::string_view command, const Integer* should_wait,
+                          Integer* exit_status, Integer* command_status, std::span<char> message) {
+  if (can_wait_for_tasks() || (should_wait != nullptr && *should_wait == 0))
+    return execute(command.data(), should_wait, exit_status, command_status, message.data(), command.size(),
+                   message.size());
+  const int status = run_task_command(command);
+  const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : status;
+  const bool is_invalid = exit_code == 126 || exit_code == 127;
+  if (exit_status != nullptr && status != -1) *exit_status = exit_code;
+  if (command_status != nullptr) *command_status = status == -1 ? 1 : is_invalid ? 3 : 0;
+  if (status != -1 && !is_invalid) return;
+  const std::string text =
+      is_invalid ? "Invalid command line" : "Termination status of the command-language interpreter cannot be obtained";
+  if (command_status == nullptr) get_library().report_error("EXECUTE_COMMAND_LINE: %s", text.c_str());
+  std::ranges::fill(message, ' ');
+  text.copy(message.data(), message.size());
+}
+
 }  // namespace
 }  // namespace reprise::bindings
 
@@ -223,6 +274,10 @@ asm(R"(
   .symver replace_st_flush, _gfortran_st_flush@GFORTRAN_8
   .symver replace_flush_i4, _gfortran_flush_i4@GFORTRAN_8
   .symver replace_flush_i8, _gfortran_flush_i8@GFORTRAN_8
+  .symver replace_execute_command_line_i4, _gfortran_execute_command_line_i4@GFORTRAN_8
+  .symver replace_execute_command_line_i8, _gfortran_execute_command_line_i8@GFORTRAN_8
+  .symver replace_system_sub, _gfortran_system_sub@GFORTRAN_8
+  .symver replace_system, _gfortran_system@GFORTRAN_8
 )");
 
 extern "C" {
@@ -248,4 +303,30 @@ void replace_st_flush(FortranStatement* statement) {
 
 void replace_flush_i4(const std::int32_t* unit) { call_flush(get_library().flush_unit, unit); }
 void replace_flush_i8(const std::int64_t* unit) { call_flush(get_library().flush_int64_unit, unit); }
+
+void replace_execute_command_line_i4(const char* command, const std::int32_t* should_wait, std::int32_t* exit_status,
+                                     std::int32_t* command_status, char* message, std::size_t command_length,
+                                     std::size_t message_length) {
+  execute_command_line(get_library().execute_command, {command, command_length}, should_wait, exit_status,
+                       command_status, {message, message != nullptr ? message_length : 0});
+}
+
+void replace_execute_command_line_i8(const char* command, const std::int64_t* should_wait, std::int64_t* exit_status,
+                                     std::int64_t* command_status, char* message, std::size_t command_length,
+                                     std::size_t message_length) {
+  execute_command_line(get_library().execute_int64_command, {command, command_length}, should_wait, exit_status,
+                       command_status, {message, message != nullptr ? message_length : 0});
+}
+
+void replace_system_sub(const char* command, std::int32_t* status, std::size_t length) {
+  if (can_wait_for_tasks()) return get_library().call_system(command, status, length);
+  const int wait_status = run_task_command({command, length});
+  if (status != nullptr) *status = wait_status;
+}
+
+std::int32_t replace_system(const char* command, std::size_t length) {
+  std::int32_t status = 0;
+  replace_system_sub(command, &status, length);
+  return status;
+}
 }

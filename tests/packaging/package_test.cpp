@@ -35,8 +35,9 @@ TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
         grep -rqwF -- "$name" prefix/include || echo "$name"
       done)sh"),
             // See bindings/fortran/standard_units.cpp.
-            "GFORTRAN_8\nREPRISE\n_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_st_flush\n"
-            "_gfortran_st_write\n_gfortran_st_write_done\n"
+            "GFORTRAN_8\nREPRISE\n_gfortran_execute_command_line_i4\n_gfortran_execute_command_line_i8\n"
+            "_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_st_flush\n"
+            "_gfortran_st_write\n_gfortran_st_write_done\n_gfortran_system\n_gfortran_system_sub\n"
             "create_process_context\n");
 }
 

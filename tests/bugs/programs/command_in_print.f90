@@ -11,6 +11,7 @@ contains
     call get_command_argument(1, mode)
     print '(a)', 'warning: thin layer'
     if (mode == 'command') call execute_command_line('true')
+    if (mode == 'no-wait') call execute_command_line('true', wait=.false.)
   end subroutine
 end module
 
