@@ -11,7 +11,7 @@
   exists only in the process's view.
 - Fix: In a directory that the program has created, every process but the writer gets a private `__pycache__`, which follows a
   rename of that directory.
-- Remainder: The writer records a renamed `__pycache__` in its view, and then cannot remove the parent directory.
-  clients-renamed-bytecode-cache is expected to fail.
+- Second fix: The writer recorded a renamed `__pycache__` in its view, and then could not remove the parent directory. It now
+  renames only the real directory.
 - Cost: Each node compiles the modules of such a directory. A fast-forward does not install its bytecode.
 - Rejected: As part of the view, bytecode that tasks write would become an input that differs between nodes.

@@ -359,6 +359,10 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     const FileAttributes real = read_attributes(source.path);
     if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
     for (const auto& [name, kind] : view_.list_directory(source, access)) {
+      if (name == bytecode_cache_name) {  // It is no part of the view.
+        if (changes_real_entries()) rename((source.path + '/' + name).c_str(), (destination.path + '/' + name).c_str());
+        continue;
+      }
       move_tree(view_.resolve_entry(source, name, access),
                 view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
     }
