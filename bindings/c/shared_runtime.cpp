@@ -7,7 +7,9 @@
 #include <cstdlib>
 
 #include "c/api_call.hpp"
+#include "c/bound_values.hpp"
 #include "c/process_exit.hpp"
+#include "identity/program_identity.hpp"
 #include "runtime/forked_child.hpp"
 
 namespace reprise {
@@ -131,6 +133,19 @@ void reprise_wait_at_exit() try {
   binding_state->frontend.call_backend([](reprise::Backend& backend) { backend.wait_for_local_tasks(); });
 } catch (const std::exception& error) {
   fail_during_exit(error.what());
+}
+
+void reprise_declare_bound_values(const char* task_name, const char* values, std::size_t size) {
+  reprise::detail::Frontend& frontend = get_binding_state().frontend;
+  if (!frontend.context.identity) return;
+  frontend.call_backend([&](const reprise::Backend& backend) {
+    frontend.context.identity->add_bound_values(task_name, {values, size},
+                                                frontend.position + backend.count_unreleased_positions());
+  });
+}
+
+void reprise_record_python_exception() {
+  if (binding_state != nullptr) binding_state->frontend.has_python_exception = true;
 }
 
 void reprise_finish_at_exit() {

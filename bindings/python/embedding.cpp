@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "../c/process_exit.hpp"
 #include "interpreter_exit.hpp"
 #include "reprise/python.h"
 
@@ -57,5 +58,6 @@ extern "C" __attribute__((visibility("default"))) void reprise_call_python(const
       std::fprintf(stderr, "reprise: the Python function %s failed: %s\n", function, error.what());
     }
   }
+  reprise_record_python_exception();
   std::exit(1);  // Without the GIL, since this finishes the issued tasks.
 }

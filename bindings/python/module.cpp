@@ -322,6 +322,7 @@ PYBIND11_MODULE(_reprise, module) {
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);
+  module.def("record_exception", &reprise_record_python_exception);
   module.def("destroy_released_closures", &Closure::destroy_released);
   module.def("find_launch_variable", &find_launch_variable);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);

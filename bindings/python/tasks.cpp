@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "../c/bound_values.hpp"
 #include "closure.hpp"
 #include "output/open_files.hpp"
 
@@ -90,6 +91,9 @@ const Task& get_task(py::handle function) {
     task.result_type = &ValueType::get(dtype);
   if (const py::object radius = signature.attr("radius"); !radius.is_none())
     task.radius = radius.cast<std::pair<std::uint32_t, std::uint32_t>>();
+  if (const auto values = signature.attr("bound_values").cast<std::string>(); !values.empty())
+    call_runtime(
+        [&](Runtime&, CallSite) { reprise_declare_bound_values(task.name.c_str(), values.data(), values.size()); });
   const Task& stored_task = *tasks.insert(std::move(task)).first;
   if (PyType_SUPPORTS_WEAKREFS(Py_TYPE(key)) != 0) {
     const py::cpp_function remove_entry([key](py::handle) { known_functions.extract(key); });

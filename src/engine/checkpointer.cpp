@@ -74,11 +74,10 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
   // Every other collective finishes first, so that no node exits while another still needs it.
   wait_until_idle();
 
-  // Only node 0 knows whether the previous checkpoint was abandoned. An exception leaves a state that is of no use.
+  // Only node 0 knows whether the previous checkpoint was abandoned.
   const std::uint64_t position = metadata.stream.position;
   std::string entries = identity_exchange_.take_new_entries();
-  const bool is_due = stream_.layout.node_index == 0 && is_enabled && std::uncaught_exceptions() == 0 &&
-                      position != stream_.final_checkpoint_position;
+  const bool is_due = stream_.layout.node_index == 0 && is_enabled && stream_.needs_final_checkpoint(position);
   if (is_due && service_->get_acknowledged_position() >= unacknowledged_position_.value_or(0))
     append_entry(entries, position, {});
   bool should_save = false;

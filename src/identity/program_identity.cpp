@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <vector>
@@ -14,6 +15,8 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_listed_name_count = 6;
+/// The hash of ComponentKind::bound_values if the functions of one name differ, as those that a loop defines may.
+constexpr std::uint64_t varying_values_hash = 0;
 
 using Names = std::vector<std::string>;
 
@@ -36,6 +39,11 @@ void append_missing_code(const ComponentHashes& expected, const ComponentHashes&
     if (key.first == ComponentKind::linked_code && !actual.contains(key))
       names.push_back(key.second + " (only one of them loads it)");
   }
+}
+
+void merge_bound_values(ComponentHashes& components, const ComponentHashes::key_type& key, std::uint64_t hash) {
+  std::uint64_t& known_hash = components.emplace(key, hash).first->second;
+  if (known_hash != hash) known_hash = varying_values_hash;
 }
 
 }  // namespace
@@ -72,7 +80,9 @@ void ProgramIdentity::merge_components(const ComponentHashes& components, std::s
 
 ComponentHashes ProgramIdentity::get_known_components() {
   const std::scoped_lock lock(mutex_);
-  return known_;
+  ComponentHashes components = known_;
+  components.insert(bound_values_.begin(), bound_values_.end());
+  return components;
 }
 
 void ProgramIdentity::add_own_components(const ComponentHashes& components) {
@@ -103,7 +113,24 @@ void ProgramIdentity::add_components_of_node(const ComponentHashes& components, 
   merge_components(components, fmt::format("node {} and another node", node_index));
 }
 
-void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id) {
+void ProgramIdentity::add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
+  const std::pair key(ComponentKind::bound_values, task_name);
+  const std::uint64_t hash = XXH3_64bits(values.data(), values.size());
+  if (const auto resumed = resumed_bound_values_.find(key);
+      position < resumed_position_ && resumed != resumed_bound_values_.end() && resumed->second != hash &&
+      resumed->second != varying_values_hash) {
+    throw Error(
+        fmt::format("cannot resume, because a keyword-only default of the task {}, or a variable of its decorator, "
+                    "differs from that of the checkpoint. Restore it, or pass --resume --accept-changed-program",
+                    task_name));
+  }
+  merge_bound_values(bound_values_, key, hash);
+}
+
+void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id,
+                                                   std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
   const bool is_resume = invocation_id != options_.invocation_id;
   std::erase_if(components, [&](const auto& component) {
     const auto& [kind, name] = component.first;
@@ -112,6 +139,13 @@ void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, s
     return kind == ComponentKind::input_file ||
            (is_resume && (options_.is_changed_program_accepted || kind == ComponentKind::support_code));
   });
+  const ComponentHashes bound_values(components.lower_bound({ComponentKind::bound_values, ""}), components.end());
+  for (const auto& [key, hash] : bound_values) {
+    merge_bound_values(bound_values_, key, hash);
+    components.erase(key);
+  }
+  resumed_bound_values_ = is_resume ? bound_values : ComponentHashes{};
+  resumed_position_ = position;
   try {
     merge_components(components, "the checkpoint and this process");
   } catch (const Error& error) {

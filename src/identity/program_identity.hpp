@@ -17,7 +17,8 @@ enum class ComponentKind : std::uint8_t {
   linked_code,   ///< The executable, or one of its own libraries that was loaded before the Runtime was created.
   loaded_code,   ///< One of its own libraries that was loaded later, perhaps on some nodes only.
   support_code,  ///< libreprise, or a library of the system.
-  input_file     ///< Only in checkpoints of Reprise 0.3.
+  input_file,    ///< Only in checkpoints of Reprise 0.3.
+  bound_values   ///< What a Python task receives besides its arguments. Compared only at a resume.
 };
 
 /// The hash of each component, by kind and name.
@@ -57,7 +58,10 @@ class ProgramIdentity {
   ComponentHashes take_new_components();
   void add_components_of_node(const ComponentHashes& components, std::uint64_t node_index);
   /// After `--resume`, support code is left out, and so is all code if the user has accepted a changed program.
-  void add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id);
+  void add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id, std::uint64_t position);
+  /// Records the bound values of a function that is first launched at `position`. Throws Error if that precedes a
+  /// resumed checkpoint, up to which all functions called `task_name` had other ones.
+  void add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position);
 
  private:
   void merge_components(const ComponentHashes& components, std::string_view parties);
@@ -68,6 +72,9 @@ class ProgramIdentity {
   ComponentHashes known_;
   ComponentHashes new_components_;
   ComponentHashes unmerged_code_;
+  ComponentHashes bound_values_;
+  ComponentHashes resumed_bound_values_;
+  std::uint64_t resumed_position_ = 0;
 };
 
 }  // namespace reprise

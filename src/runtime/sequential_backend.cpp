@@ -183,8 +183,7 @@ class SequentialBackend final : public Backend {
     stream_.report_progress();
     wait_for_checkpoint();
     CheckpointService* service = stream_.context.checkpoints.get();
-    if (service != nullptr && service->prepare_final_checkpoint() && std::uncaught_exceptions() == 0 &&
-        stream_.position != stream_.final_checkpoint_position) {
+    if (service != nullptr && service->prepare_final_checkpoint() && stream_.needs_final_checkpoint(stream_.position)) {
       const bool is_position_used = service->get_acknowledged_position() >= stream_.position;
       save_checkpoint(is_position_used ? CheckpointKind::after_finish : CheckpointKind::final);
       while (service->is_checkpoint_pending()) stream_.context.clock->sleep_for(poll_interval);

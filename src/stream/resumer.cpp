@@ -70,7 +70,7 @@ void Resumer::load_target(const ResumePoint& point) {
   ProgramIdentity* identity = stream_.context.identity.get();
   if (identity == nullptr) return;
   is_recovery_ = target_->invocation_id == identity->get_invocation_id();
-  identity->add_components_of_checkpoint(target_->components, target_->invocation_id);
+  identity->add_components_of_checkpoint(target_->components, target_->invocation_id, target_->stream.position);
   files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_);
   // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
   if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 
 #include "data/launch.hpp"
 #include "diagnostics/collector.hpp"
@@ -58,6 +59,7 @@ struct Stream {
   std::uint64_t legacy_end_position = 0;
   /// The position of the final checkpoint that the process has restored. A stream that ends at 0 needs none either.
   std::uint64_t final_checkpoint_position = 0;
+  bool has_python_exception = false;  ///< It ends the program, but std::uncaught_exceptions() does not count it.
   /// Set while there is an engine. Runs operations and moves messages until the predicate is true.
   std::function<void(const std::function<bool()>&)> block_until;
   NodeReport report;
@@ -66,6 +68,10 @@ struct Stream {
   Duration skipped_time{0};  ///< The program time of the iterations that a fast-forward would jump over. Node 0 only.
 
   [[nodiscard]] bool is_following() const { return state.local_action_mask == 0; }
+  /// An exception leaves a state that is of no use.
+  [[nodiscard]] bool needs_final_checkpoint(std::uint64_t end_position) const {
+    return std::uncaught_exceptions() == 0 && !has_python_exception && end_position != final_checkpoint_position;
+  }
   void set_mode(StreamMode mode) {
     report.is_fast_forwarding = mode == StreamMode::follow;
     state.local_action_mask = mode == StreamMode::follow ? 0 : detail::action_is_local;

@@ -78,8 +78,16 @@ def list_futures(futures: Future | Sequence[Future]) -> list[Future]:
     return listed
 
 
+def has_uncaught_exception() -> bool:
+    """A prompt and a test runner also set sys.last_traceback, for exceptions after which the program continues."""
+    traceback = getattr(sys, "last_traceback", None)
+    return traceback is not None and traceback.tb_frame.f_back is None and not hasattr(sys, "ps1")
+
+
 @atexit.register
 def finish_at_exit() -> None:
+    if has_uncaught_exception():
+        _reprise.record_exception()
     try:
         _reprise.finish_runtime()
     except _reprise.Error as error:
@@ -126,6 +134,8 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if self._is_owner and exception_type and not issubclass(exception_type, (SystemExit, GeneratorExit)):
+            _reprise.record_exception()
         try:
             self.finish()
         except _reprise.Error:

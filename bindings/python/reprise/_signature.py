@@ -1,15 +1,21 @@
 """The annotations with which a task declares its parameters and its result."""
 
+import contextlib
+import dis
 import enum
+import functools
 import inspect
+import marshal
 import os
 from collections.abc import Callable
+from types import CodeType
 from typing import Annotated, Any, NamedTuple, get_args, get_origin
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _reprise
+from ._values import PLAIN_TYPES, encode_value
 
 
 class Parameter(enum.IntEnum):
@@ -56,11 +62,40 @@ class Signature(NamedTuple):
     result_dtype: np.dtype[Any] | None
     is_result_list: bool
     radius: RowRadius | None
+    bound_values: bytes
 
 
 def declare_input_file(path: str | os.PathLike[str]) -> None:
     """Call this before reading a file. The run is refused if its content differs later, elsewhere or at a resume."""
     _reprise.declare_input_file(os.fsencode(path))
+
+
+def is_constant(value: Any) -> bool:
+    if type(value) is tuple:
+        return all(map(is_constant, value))
+    # The bytes of a long double include padding.
+    return type(value) in PLAIN_TYPES or (isinstance(value, np.generic) and value.dtype.char not in "gGV")
+
+
+@functools.lru_cache
+def find_assigned_cells(code: CodeType) -> set[str]:
+    return {instruction.argval for instruction in dis.get_instructions(code) if instruction.opname == "STORE_DEREF"}
+
+
+def encode_bound_values(function: Callable[..., Any]) -> bytes:
+    """Encodes the constant keyword-only defaults and closure variables of function and of those that it wraps."""
+    values: list[tuple[str, Any]] = []
+    while function is not None:
+        if inspect.isfunction(function):
+            values += (function.__kwdefaults__ or {}).items()
+        if inspect.isfunction(function) and function.__closure__:
+            assigned_names = find_assigned_cells(function.__code__)
+            for name, cell in zip(function.__code__.co_freevars, function.__closure__):
+                with contextlib.suppress(ValueError):  # The cell is empty.
+                    values += [] if name in assigned_names else [(name, cell.cell_contents)]
+        function = getattr(function, "__wrapped__", None)  # type: ignore[assignment]
+    constants = [(name, encode_value(value)) for name, value in values if is_constant(value)]
+    return marshal.dumps(constants, 2) if constants else b""
 
 
 def parse_signature(function: Callable[..., Any]) -> Signature:
@@ -95,4 +130,4 @@ def parse_signature(function: Callable[..., Any]) -> Signature:
     dtype = None if result is None else np.dtype(get_args(result)[0] if is_list else result)
     if dtype is not None and (dtype.hasobject or dtype.itemsize == 0):
         raise TypeError(f"the return annotation of {name} must be float, int, a NumPy dtype or list[one of these]")
-    return Signature(name, parameters, dtype, is_list, radii[0] if radii else None)
+    return Signature(name, parameters, dtype, is_list, radii[0] if radii else None, encode_bound_values(function))
