@@ -185,7 +185,11 @@ void check_views_released(const Task& task, const py::tuple& arguments) {
 std::unique_lock<std::mutex> wait_for_turn(const Task& task) {
   static std::mutex mutex;
   if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
-  while (!mutex.try_lock()) std::this_thread::sleep_for(turn_poll_interval);
+  for (auto duration = 0 * turn_poll_interval; !mutex.try_lock(); duration += turn_poll_interval) {
+    // The runtime detects a deadlock only among workers that block.
+    if (duration > std::chrono::milliseconds(20)) return std::unique_lock(mutex);
+    std::this_thread::sleep_for(turn_poll_interval);
+  }
   return {mutex, std::adopt_lock};
 }
 

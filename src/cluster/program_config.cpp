@@ -16,6 +16,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.options.node_count = rank ? active_nodes.size() : 1;
   config.options.are_outputs_synchronous |= state.history.are_outputs_synchronous || config.options.is_sequential;
   config.options.are_launches_synchronous |= state.history.are_launches_synchronous;
+  if (state.history.has_single_worker) config.options.worker_count = 1;
   config.is_follower = !rank;
   config.secret = agent.secret;
   config.run_id = node.credentials.run_id;

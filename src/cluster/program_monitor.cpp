@@ -128,10 +128,13 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        {},
                        *mismatch};
   } else if (const auto* conflict = std::get_if<OutputConflict>(&message)) {
-    const bool is_launch = conflict->needs_synchronous_launches;
-    failure_ = Failure{
-        epoch_, is_launch ? Failure::Kind::launch_conflict : Failure::Kind::output_conflict, node_.config.id,
-        conflict->message + ", so launches wait for their " + (is_launch ? "tasks" : "output files") + " from now on"};
+    const auto [kind, consequence] =
+        conflict->needs_single_worker ? std::pair(Failure::Kind::launch_stall, "each node has one worker")
+        : conflict->needs_synchronous_launches
+            ? std::pair(Failure::Kind::launch_conflict, "launches wait for their tasks")
+            : std::pair(Failure::Kind::output_conflict, "launches wait for their output files");
+    failure_ =
+        Failure{epoch_, kind, node_.config.id, fmt::format("{}, so {} from now on", conflict->message, consequence)};
   } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
     const Duration previous_time = std::exchange(server_cpu_time_, node_.storage_server->get_cpu_time());
     node_.checkpoint_cost.add_checkpoint(cost->cpu_time + server_cpu_time_ - previous_time);

@@ -34,6 +34,12 @@ ThreadRegistry& get_registry() {
   return registry;
 }
 
+/// A forked child may have a locked copy of the mutex.
+std::unique_lock<std::mutex> lock_registry_unless_forked() {
+  ThreadRegistry& registry = get_registry();
+  return getpid() == registry.pid ? std::unique_lock(registry.mutex) : std::unique_lock<std::mutex>();
+}
+
 class Registration {
  public:
   Registration() {
@@ -85,14 +91,24 @@ RunningTask load_running_task(ActiveTask& active) {
 void register_task_thread() { thread_local const Registration registration; }
 
 std::optional<std::uint64_t> find_task_position(const ActiveTask* thread) {
-  ThreadRegistry& registry = get_registry();
-  std::unique_lock lock(registry.mutex, std::defer_lock);
-  if (getpid() == registry.pid) lock.lock();  // A forked child may have a locked copy.
-  for (const WatchedThread& entry : registry.threads) {
+  const std::unique_lock lock = lock_registry_unless_forked();
+  for (const WatchedThread& entry : get_registry().threads) {
     if ((thread == nullptr || entry.task == thread) && load_atomically(entry.task->type) != nullptr)
       return load_atomically(entry.task->position);
   }
   return std::nullopt;
+}
+
+std::pair<std::uint64_t, std::uint64_t> find_task_position_range() {
+  const std::unique_lock lock = lock_registry_unless_forked();
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> range;
+  for (const WatchedThread& thread : get_registry().threads) {
+    if (load_atomically(thread.task->type) == nullptr) continue;
+    const std::uint64_t position = load_atomically(thread.task->position);
+    range = range ? std::pair(std::min(range->first, position), std::max(range->second, position))
+                  : std::pair(position, position);
+  }
+  return range.value_or(std::pair<std::uint64_t, std::uint64_t>());
 }
 
 std::vector<std::uint64_t> list_task_positions() {

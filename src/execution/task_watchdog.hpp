@@ -16,6 +16,8 @@ void register_task_thread();
 struct ActiveTask;
 /// The position of the task that the registered `thread` is running, or with null that of any thread. Thread-safe.
 std::optional<std::uint64_t> find_task_position(const ActiveTask* thread);
+/// The lowest and the highest position of the running tasks, or zeros. Thread-safe.
+std::pair<std::uint64_t, std::uint64_t> find_task_position_range();
 /// The positions of all running tasks.
 std::vector<std::uint64_t> list_task_positions();
 

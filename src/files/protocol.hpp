@@ -57,6 +57,11 @@ enum class Scope : std::uint8_t {
   runtime  ///< Its calls go directly to the C library.
 };
 
+struct PositionRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+};
+
 struct Caller {
   Scope scope = Scope::program;
   bool can_wait = false;  ///< The thread can call RuntimeHooks::wait_for_outputs.
@@ -65,6 +70,9 @@ struct Caller {
   std::uint64_t oldest_task_position = max_position;  ///< Of this node's unfinished tasks.
   std::uint64_t seen_position = 0;                    ///< In another thread of the program: that of the next launch.
   bool is_internal = false;                           ///< The task is one of the runtime's own.
+  /// In a thread that a task has started: the first and the last position of the running tasks, all of which may use
+  /// it.
+  PositionRange running_positions{};
 
   [[nodiscard]] bool has_unfinished_tasks() const { return oldest_task_position < position; }
 };
@@ -113,8 +121,11 @@ enum class Operation : std::uint8_t {
   /// from which further changes before the next launch need no request.
   prepare_write,
   // See SharedFiles.
-  report_mapping,           ///< The process maps `directories[0]` for writing, at the address `value`.
-  report_snapshot_mapping,  ///< A task maps the snapshot with the token `size` at the address `value`.
+  report_mapping,  ///< The process maps `directories[0]` for writing, at the address `value`.
+  /// The process maps `directories[0]` for reading, up to the offset `size`, at the address `value`.
+  report_read_mapping,
+  /// mprotect() has added PROT_WRITE to `size` bytes at the address `value`, or has failed with the errno `flags`.
+  report_protection,
   report_unmapping,
   report_library_file,
   report_library_close,
@@ -134,7 +145,8 @@ enum class Operation : std::uint8_t {
   get_counters,
   report_position,  ///< Another thread is about to use the caller's position.
   report_published_outputs,
-  report_stalled_task,  ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
+  report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
+  report_stalled_launch,  ///< The same, but the issuing thread is in a synchronous launch.
   expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
   start_execution,
   take_new_records,
@@ -173,6 +185,7 @@ struct RequestHeader {
   int flags = 0;
   std::uint64_t value = 0;
   std::uint64_t size = 0;
+  std::uint64_t token = 0;  ///< Of the task's descriptor in Operation::report_read_mapping.
   std::uint64_t waited_milliseconds = 0;
   /// The result of RuntimeHooks::wait_for_running_tasks, after Outcome::ambiguous.
   std::optional<bool> have_tasks_finished{};
@@ -209,7 +222,8 @@ struct FileStatus {
   std::int64_t modification_time = 0;  ///< In nanoseconds.
   // These two apply unless they are zero, whatever `is_set` is.
   std::uint64_t max_link_count = 0;
-  FileId snapshot_id{};  ///< See ContentHistory::get_snapshot_id().
+  /// See ContentHistory::get_snapshot_id(). If it is set, `max_link_count` is the exact count.
+  FileId snapshot_id{};
 };
 
 /// Followed by a text.
@@ -244,6 +258,7 @@ struct Counters {
   std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
   std::array<std::atomic<std::uint64_t>, change_index_count> overwrite_positions;  ///< The same without appends.
   std::atomic<bool> has_snapshot_mappings;  ///< Then writes are reported even if no task is unfinished.
+  std::atomic<bool> has_child_mappings;     ///< Then the issuing thread makes a request after the end of a child.
   std::atomic<bool> has_output_changes;     ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
   /// By input token: whether the program has written to the file. See is_input_token().

@@ -55,6 +55,11 @@ Reply call_server(RequestHeader request, const std::string& path = "") {
   return send_request(request, path);
 }
 
+void report_stall(Operation operation, const std::string& task) try {
+  call_server({operation}, task.substr(0, PATH_MAX - 1));
+} catch (const std::system_error&) {  // The agent is ending the process.
+}
+
 std::function<void(const PathDeclaration&)>& get_declaration_listener() {
   static auto* const listener = new std::function<void(const PathDeclaration&)>;  // A static Runtime ends after it.
   return *listener;
@@ -134,9 +139,9 @@ void report_published_outputs() {
   if (get_interface() != nullptr) call_server({Operation::report_published_outputs});
 }
 
-void report_stalled_task(const std::string& task) try {
-  call_server({Operation::report_stalled_task}, task.substr(0, PATH_MAX - 1));
-} catch (const std::system_error&) {  // The agent is ending the process.
+void report_stalled_task(const std::string& task) { report_stall(Operation::report_stalled_task, task); }
+void report_stalled_launch(const std::string& task) {
+  if (has_server()) report_stall(Operation::report_stalled_launch, task);
 }
 
 std::vector<OutputChange> take_output_changes(bool is_first_call) {

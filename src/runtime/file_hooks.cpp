@@ -29,6 +29,7 @@ files::Caller describe_caller() {
                                                    : files::Scope::program};
   if (caller.scope == files::Scope::task) {
     caller.position = active_task.position;
+    caller.oldest_task_position = detail::Frontend::finished_position;
     caller.is_internal = active_task.type->is_internal;
   }
   detail::Frontend* frontend = hooked_frontend;
@@ -82,7 +83,12 @@ const void* get_thread() { return &active_task; }
 
 files::Caller describe_thread(const void* thread) {
   const auto position = find_task_position(static_cast<const ActiveTask*>(thread));
-  return position ? files::Caller{.scope = files::Scope::task, .position = *position} : files::Caller{};
+  if (!position) return {};
+  const auto [first_position, last_position] = find_task_position_range();
+  return {.scope = files::Scope::task,
+          .position = *position,
+          .oldest_task_position = detail::Frontend::finished_position,
+          .running_positions = {first_position, last_position}};
 }
 
 bool wait_for_running_tasks(std::uint64_t end_position) {

@@ -8,6 +8,7 @@
 #include "files/server_link.hpp"
 #include "runtime/backend.hpp"
 #include "runtime/process_lifecycle.hpp"
+#include "runtime/stall_detector.hpp"
 #include "stream/combination.hpp"
 
 namespace reprise {
@@ -291,7 +292,13 @@ class ParallelBackend final : public Backend {
     if (stream_.registry.should_collect()) free_retired_keys();
   }
 
-  [[gnu::noinline]] static void wait_for_tasks(EpochRuntime& epoch) {
+  [[gnu::noinline]] void wait_for_tasks(EpochRuntime& epoch) {
+    // The program may hold a recursive lock, as that of h5py, which only tasks on this thread can take.
+    if (stream_.context.options.worker_count == 1) {
+      stall_detector_.reset();
+    } else if (!stall_detector_) {
+      stall_detector_.emplace(files::report_stalled_launch, true);
+    }
     epoch.block_until([&] { return epoch.get_executor().is_drained(); });
     epoch.get_executor().send_ready_messages();
   }
@@ -332,6 +339,7 @@ class ParallelBackend final : public Backend {
   ProcessLifecycle lifecycle_;
   Tracer& tracer_ = lifecycle_.get_tracer();
   Resumer& resumer_ = lifecycle_.get_resumer();
+  std::optional<StallDetector> stall_detector_;
 };
 
 }  // namespace

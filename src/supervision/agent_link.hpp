@@ -74,6 +74,7 @@ struct ProgramFailure {
 struct OutputConflict {
   std::string message;
   bool needs_synchronous_launches = false;  ///< It needs RuntimeOptions::are_launches_synchronous instead.
+  bool needs_single_worker = false;         ///< It needs a RuntimeOptions::worker_count of 1 instead.
 };
 struct CommitRequest {
   std::string record;  ///< From encode_commit_record().

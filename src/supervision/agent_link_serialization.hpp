@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_sto
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_launches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_launches, needs_single_worker)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)

@@ -79,8 +79,8 @@ std::vector<std::string> ProgramFiles::get_variables() {
 
 void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
   server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
-    if (failure.is_output_conflict || failure.is_launch_conflict) {
-      add_message(OutputConflict{failure.message, failure.is_launch_conflict});
+    if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_launch_stall) {
+      add_message(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_launch_stall});
     } else if (failure.needs_restart) {
       add_message(LogText{failure.message});  // The signal causes a recovery.
     } else if (const auto message = storage::find_disk_failure(get_system_disk(), node_directory_)) {

@@ -47,6 +47,10 @@ FileId get_visible_id(FileId id, const FileStatus& expected) {
 
 /// The journal may have a link to the file, for which a compressor would refuse it.
 std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int descriptor, const FileStatus& expected) {
+  if (expected.snapshot_id != FileId{}) {
+    return std::max<std::uint64_t>(
+        descriptor >= 0 ? get_descriptor_kind(descriptor).link_count : expected.max_link_count, 1);
+  }
   if (link_count < 2 || !S_ISREG(mode)) return link_count;
   const std::uint64_t max_count = get_descriptor_kind(descriptor).is_known
                                       ? ServerCall(Operation::count_links, {descriptor}).value
@@ -54,11 +58,21 @@ std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int des
   return max_count != 0 ? std::min(link_count, max_count) : link_count;
 }
 
+/// A snapshot may have no content yet, and archivers take a file without blocks for one that has only holes.
+std::uint64_t count_snapshot_blocks(std::uint64_t size) {
+  constexpr std::uint64_t allocation_bytes = 4096;
+  return (size + allocation_bytes - 1) / allocation_bytes * (allocation_bytes / S_BLKSIZE);
+}
+
 /// Returns `result`, which is that of the call that has filled `status`. `descriptor` is -1 for a call on a path.
 int translate_status(int result, struct stat* status, int descriptor, const FileStatus& expected) {
   if (result != 0) return result;
   std::tie(status->st_dev, status->st_ino) = get_visible_id({status->st_dev, status->st_ino}, expected);
   status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, descriptor, expected);
+  if (expected.snapshot_id != FileId{}) {
+    status->st_blocks = count_snapshot_blocks(status->st_size);
+    status->st_ctim = status->st_mtim;  // That of the snapshot changes while tasks read it.
+  }
   if (!expected.is_set) return 0;
   status->st_mode = S_IFREG | expected.mode;
   status->st_size = expected.size;
@@ -74,6 +88,10 @@ int translate_status(int result, struct statx* status, int descriptor, const Fil
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
   status->stx_nlink = count_visible_links(status->stx_nlink, status->stx_mode, descriptor, expected);
+  if (expected.snapshot_id != FileId{}) {
+    status->stx_blocks = count_snapshot_blocks(status->stx_size);
+    status->stx_ctime = status->stx_mtime;
+  }
   if (!expected.is_set) return 0;
   const timespec time = convert_to_timespec(expected.modification_time);
   status->stx_mode = S_IFREG | expected.mode;

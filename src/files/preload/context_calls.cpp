@@ -60,8 +60,10 @@ void keep_variable(const char* text, const Caller& caller) {
 /// Returns `change()`, which changes the variable that `text` starts with, or with null all of them.
 template <class Change>
 int change_variable(const char* text, const Change& change) {
-  const Caller caller = is_intercepting() ? describe_caller() : Caller{};
-  if (!caller.can_wait) return change();
+  Caller caller = is_intercepting() ? describe_caller() : Caller{};
+  const bool is_other_thread = caller.scope == Scope::program && caller.seen_position != 0;
+  if (!caller.can_wait && !is_other_thread) return change();
+  if (is_other_thread) caller.position = caller.seen_position;
   lock_variables();  // The C library may move the array that a task is reading.
   keep_variable(text, caller);
   for (char** assignment = environ; text == nullptr && assignment != nullptr && *assignment != nullptr; ++assignment)

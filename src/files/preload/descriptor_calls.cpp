@@ -96,6 +96,15 @@ auto change_range(int descriptor, off_t offset, std::uint64_t size, int read_onl
   return result;
 }
 
+/// The same for a `call` that takes the bytes from `source`.
+template <class Call>
+auto transfer_range(int source, int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+  report_first_read(source);
+  const auto result = change_range(descriptor, offset, size, EBADF, call);
+  check_task_read(source);
+  return result;
+}
+
 /// The same for a `call` that writes all `size` bytes to a regular file, unless its disk is full.
 template <class Call>
 ssize_t write_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
@@ -113,7 +122,10 @@ std::uint64_t sum_sizes(const iovec* parts, int part_count) {
 
 /// The thread that carries out `request` makes calls that cannot be interposed.
 void prepare_request(const aiocb& request, int operation) {
-  if (operation == LIO_READ) report_first_read(request.aio_fildes);
+  if (operation == LIO_READ) {
+    report_first_read(request.aio_fildes);
+    check_task_read(request.aio_fildes, request.aio_offset, request.aio_nbytes);
+  }
   if (operation != LIO_WRITE) return;
   report_task_write(request.aio_fildes);
   make_writable(request.aio_fildes);
@@ -291,9 +303,8 @@ REPRISE_ALIAS(lio_listio64, lio_listio);
 
 ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                unsigned flags) {
-  report_first_read(source);
-  return change_range(
-      destination, destination_offset != nullptr ? *destination_offset : current_offset, size, EBADF,
+  return transfer_range(
+      source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size,
       [&] { return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags); });
 }
 
@@ -305,9 +316,9 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   const auto call = [&] { return REPRISE_NEXT(ioctl)(descriptor, request, argument); };
   if (request == FIONREAD) renew_snapshot(descriptor);
   if (request != FICLONE && request != FICLONERANGE) return call();
-  report_first_read(static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
-                                                        : static_cast<file_clone_range*>(argument)->src_fd));
-  return change_range(descriptor, 0, unknown_size, EBADF, call);
+  const auto source = static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
+                                                          : static_cast<file_clone_range*>(argument)->src_fd);
+  return transfer_range(source, descriptor, 0, unknown_size, call);
 }
 
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
@@ -322,17 +333,15 @@ ssize_t recvmsg(int socket, msghdr* message, int flags) {
 }
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
-  report_first_read(source);
-  return change_range(destination, current_offset, size, EBADF,
-                      [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
+  return transfer_range(source, destination, current_offset, size,
+                        [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }
 REPRISE_ALIAS(sendfile64, sendfile);
 
 ssize_t copy_file_range(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                         unsigned flags) {
-  report_first_read(source);
-  return change_range(
-      destination, destination_offset != nullptr ? *destination_offset : current_offset, size, EBADF, [&] {
+  return transfer_range(
+      source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size, [&] {
         return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
       });
 }
@@ -414,12 +423,14 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   const auto map_file = [&] { return REPRISE_NEXT(mmap)(address, length, protection, flags, descriptor, offset); };
   void* result = map_file();
   if (result == MAP_FAILED && errno == EACCES && make_writable(descriptor)) result = map_file();
-  if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
+  if (result == MAP_FAILED || (flags & MAP_ANONYMOUS) != 0) return result;
+  const bool is_shared = (flags & MAP_SHARED) != 0;
+  if (is_shared && (protection & PROT_WRITE) != 0) {
     report_mapping(descriptor, result);
     prepare_write(descriptor, offset, length);
-  } else if (result != MAP_FAILED && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
-    report_snapshot_mapping(descriptor, result);
-    install_remapping_handler(descriptor);
+  } else {
+    report_read_mapping(descriptor, result, offset + length, is_shared);
+    if (is_shared) install_remapping_handler(descriptor);
   }
   return result;
 }

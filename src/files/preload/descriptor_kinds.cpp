@@ -8,7 +8,7 @@ namespace {
 /// An entry outlives its descriptor, since not every call that closes one can be interposed.
 struct Entry {
   alignas(std::uint64_t) std::uint32_t file_hash;
-  std::uint8_t kind;
+  std::uint32_t kind;
 };
 
 DescriptorTable<Entry> entries;
@@ -37,7 +37,7 @@ DescriptorKind get_descriptor_kind(int descriptor) {
 void set_descriptor_kind(int descriptor, DescriptorKind kind) {
   if (kind.is_deferred) has_deferred_entry = true;
   if (!DescriptorTable<Entry>::contains(descriptor)) return;
-  entries[descriptor] = Entry{hash_file(descriptor), std::bit_cast<std::uint8_t>(kind)};
+  entries[descriptor] = Entry{hash_file(descriptor), std::bit_cast<std::uint32_t>(kind)};
   for (int count = entry_count; count <= descriptor;) entry_count.compare_exchange_weak(count, descriptor + 1);
 }
 

@@ -29,7 +29,7 @@ struct DescriptorKind {
   bool is_deferred : 1 = false;
   /// libgfortran or HDF5 has opened it. They open inputs for writing, and pass no descriptor to a child process.
   bool is_from_library : 1 = false;
-  std::uint8_t padding : 4 = 0;
+  std::uint32_t link_count : 28 = 0;  ///< Of the file for which a snapshot stands.
 };
 
 DescriptorKind get_descriptor_kind(int descriptor);

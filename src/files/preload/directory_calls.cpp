@@ -4,6 +4,7 @@
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
+#include <search.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -75,14 +76,29 @@ int is_proper_entry(const dirent* entry) {
   return std::strcmp(entry->d_name, ".") != 0 && std::strcmp(entry->d_name, "..") != 0 ? 1 : 0;
 }
 
-/// A directory that nftw() is traversing.
-struct Ancestor {
-  const struct stat& status;
-  const Ancestor* parent;
+/// The directories that nftw() has reported. Symbolic links may lead to one of them again.
+class VisitedDirectories {
+ public:
+  VisitedDirectories() = default;
+  VisitedDirectories(const VisitedDirectories&) = delete;
+  ~VisitedDirectories() { tdestroy(root_, std::free); }
+
+  /// Returns false if `id` has been added before.
+  bool add_directory(FileId id) {
+    const auto compare = [](const void* left, const void* right) { return std::memcmp(left, right, sizeof(FileId)); };
+    if (tfind(&id, &root_, compare) != nullptr) return false;
+    void* memory = std::malloc(sizeof id);
+    if (memory == nullptr || tsearch(new (memory) FileId(id), &root_, compare) == nullptr) std::abort();
+    return true;
+  }
+
+ private:
+  void* root_ = nullptr;
 };
 
 template <class Visit>
-int walk_tree(const char* path, int flags, int level, const Ancestor* parent, const Visit& visit) {
+int walk_entry(const char* path, int flags, int level, dev_t parent_device, VisitedDirectories& directories,
+               const Visit& visit) {
   const char* separator = std::strrchr(path, '/');
   FTW position{separator == nullptr ? 0 : static_cast<int>(separator + 1 - path), level};
   struct stat status {};
@@ -90,17 +106,14 @@ int walk_tree(const char* path, int flags, int level, const Ancestor* parent, co
     if (lstat(path, &status) == 0) return visit(path, &status, FTW_SLN, &position);
     return level == 0 ? -1 : visit(path, &status, FTW_NS, &position);
   }
-  if ((flags & FTW_MOUNT) != 0 && parent != nullptr && parent->status.st_dev != status.st_dev) return 0;
+  if ((flags & FTW_MOUNT) != 0 && level != 0 && parent_device != status.st_dev) return 0;
   if (!S_ISDIR(status.st_mode)) return visit(path, &status, S_ISLNK(status.st_mode) ? FTW_SL : FTW_F, &position);
-  for (const Ancestor* ancestor = parent; ancestor != nullptr; ancestor = ancestor->parent) {
-    if (ancestor->status.st_dev == status.st_dev && ancestor->status.st_ino == status.st_ino) return 0;
-  }
+  if ((flags & FTW_PHYS) == 0 && !directories.add_directory({status.st_dev, status.st_ino})) return 0;
   if (access(path, R_OK) != 0) return visit(path, &status, FTW_DNR, &position);
   int result = (flags & FTW_DEPTH) == 0 ? visit(path, &status, FTW_D, &position) : 0;
   if (result != 0) return result;
 
   const bool has_actions = (flags & FTW_ACTIONRETVAL) != 0;
-  const Ancestor self{status, parent};
   dirent** entries = nullptr;
   const int entry_count = scandir(path, &entries, is_proper_entry, nullptr);
   for (int index = 0; index < entry_count; std::free(entries[index++])) {
@@ -108,13 +121,26 @@ int walk_tree(const char* path, int flags, int level, const Ancestor* parent, co
     char* child = nullptr;
     if (asprintf(&child, std::string_view(path).ends_with('/') ? "%s%s" : "%s/%s", path, entries[index]->d_name) < 0)
       std::abort();
-    result = walk_tree(child, flags, level + 1, &self, visit);
+    result = walk_entry(child, flags, level + 1, status.st_dev, directories, visit);
     if (has_actions && result == FTW_SKIP_SUBTREE) result = 0;
     std::free(child);
   }
   std::free(static_cast<void*>(entries));
   if (has_actions && result == FTW_SKIP_SIBLINGS) result = 0;
   return result == 0 && (flags & FTW_DEPTH) != 0 ? visit(path, &status, FTW_DP, &position) : result;
+}
+
+/// As the C library does, this ignores the trailing slashes of `root`.
+template <class Visit>
+int walk_tree(const char* root, int flags, const Visit& visit) {
+  std::size_t length = std::strlen(root);
+  while (length > 1 && root[length - 1] == '/') --length;
+  char* path = strndup(root, length);
+  if (path == nullptr) return -1;
+  VisitedDirectories directories;
+  const int result = walk_entry(path, flags, 0, 0, directories, visit);
+  std::free(path);
+  return result;
 }
 
 }  // namespace
@@ -246,7 +272,7 @@ REPRISE_ALIAS(glob64, glob);
 int nftw(const char* root, int (*visit)(const char*, const struct stat*, int, FTW*), int descriptor_limit, int flags) {
   if (!is_intercepting()) return REPRISE_NEXT(nftw)(root, visit, descriptor_limit, flags);
   const int start_directory = (flags & FTW_CHDIR) != 0 ? REPRISE_NEXT(open)(".", O_PATH | O_CLOEXEC) : -1;
-  const int result = walk_tree(root, flags, 0, nullptr, [&](const char* path, auto* status, int type, FTW* position) {
+  const int result = walk_tree(root, flags, [&](const char* path, auto* status, int type, FTW* position) {
     if (start_directory < 0 || position->base == 0) return visit(path, status, type, position);
     char* parent = strndup(path, position->base);
     const int visit_result = chdir(parent) == 0 ? visit(path, status, type, position) : -1;
@@ -260,7 +286,7 @@ REPRISE_ALIAS(nftw64, nftw);
 
 int ftw(const char* root, int (*visit)(const char*, const struct stat*, int), int descriptor_limit) {
   if (!is_intercepting()) return REPRISE_NEXT(ftw)(root, visit, descriptor_limit);
-  return walk_tree(root, 0, 0, nullptr, [&](const char* path, auto* status, int type, FTW*) {
+  return walk_tree(root, 0, [&](const char* path, auto* status, int type, FTW*) {
     return visit(path, status, type == FTW_SLN ? FTW_NS : type);
   });
 }

@@ -93,6 +93,21 @@ int take_stream_descriptor(ServerCall& reply, int flags) {
   return descriptor;
 }
 
+/// Returns the result of `open_stream(path, mode)` for the file of the reply's `descriptor`, which it closes.
+template <class OpenStream>
+FILE* reopen_descriptor(int descriptor, const char* mode, const OpenStream& open_stream) {
+  std::array<char, 128> existing_file_mode{};
+  const char* mode_end = mode + strnlen(mode, existing_file_mode.size() - 1);
+  const char* options = std::find(mode, mode_end, ',');
+  std::copy(options, mode_end, std::remove_copy(mode, options, existing_file_mode.begin(), 'x'));
+  FILE* stream = open_stream(format_descriptor_path(descriptor).data(), existing_file_mode.data());
+  const int error = errno;
+  if (stream != nullptr) register_duplicate(descriptor, fileno(stream));
+  if (descriptor >= 0) close(descriptor);
+  errno = error;
+  return stream;
+}
+
 /// Replaces the "XXXXXX" before the last `suffix_length` characters of `path` until `create` finds the name unused.
 template <class Create>
 int create_with_random_name(char* path, int suffix_length, const Create& create) {
@@ -151,6 +166,10 @@ FILE* fopen(const char* path, const char* mode) {
   if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
+  if (std::strstr(mode, ",ccs=") != nullptr) {  // fdopen() ignores the encoding.
+    renew_snapshot(descriptor);
+    return reopen_descriptor(descriptor, mode, REPRISE_NEXT(fopen));
+  }
   // std::filebuf uses only the descriptor of its stream.
   if (reply.status.is_set && !is_in_library(__builtin_return_address(0), {"/libstdc++"})) renew_snapshot(descriptor);
   FILE* stream = REPRISE_NEXT(fdopen)(descriptor, mode);
@@ -165,13 +184,11 @@ FILE* freopen(const char* path, const char* mode, FILE* stream) {
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
   if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(freopen)(reply.get_path(), mode, stream), flags);
   const int descriptor = take_stream_descriptor(reply, flags | O_CLOEXEC);
-  std::array<char, 32> existing_file_mode{};
-  std::remove_copy(mode, mode + strnlen(mode, existing_file_mode.size() - 1), existing_file_mode.begin(), 'x');
   // With an invalid descriptor, this closes the stream as a failed freopen() must.
-  FILE* result = REPRISE_NEXT(freopen)(format_descriptor_path(descriptor).data(), existing_file_mode.data(), stream);
-  if (result != nullptr) register_duplicate(descriptor, fileno(result));
-  if (reply.get_result() == 0) close(descriptor);
-  return result;
+  FILE* result = reopen_descriptor(descriptor, mode, [&](const char* file, const char* file_mode) {
+    return REPRISE_NEXT(freopen)(file, file_mode, stream);
+  });
+  return reply.get_result() == 0 ? result : nullptr;
 }
 REPRISE_ALIAS(freopen64, freopen);
 

@@ -43,11 +43,13 @@ const char* get_value(const char* assignment, std::string_view name) {
              : nullptr;
 }
 
-/// "NAME=POSITION" of `task_process_variable`.
-std::array<char, 48> format_task_assignment() {
-  std::array<char, 48> assignment{};
-  std::to_chars(stpcpy(stpcpy(assignment.data(), task_process_variable), "="), &assignment.back(),
-                describe_caller().position);
+/// "NAME=VALUE" of `task_process_variable`.
+std::array<char, 96> format_task_assignment() {
+  std::array<char, 96> assignment{};
+  const Caller caller = describe_caller();
+  char* end = stpcpy(stpcpy(assignment.data(), task_process_variable), "=");
+  for (const std::uint64_t position : {caller.position, caller.running_positions.first, caller.running_positions.last})
+    end = stpcpy(std::to_chars(end, &assignment.back() - 1, position).ptr, " ");
   return assignment;
 }
 

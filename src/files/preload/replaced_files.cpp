@@ -112,6 +112,8 @@ void follow_replacements() {
 }
 
 void follow_replacements_of_child() {
+  if (get_counters().has_child_mappings && describe_caller().can_wait)
+    const ServerCall reply(Operation::report_position, {});
   if (following_pid != getpid()) followed_count = 0;
   follow_replacements();
 }
@@ -143,7 +145,8 @@ bool redirect_descriptor(int descriptor, int source) {
 void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address) {
   const bool is_deferred = reply.outcome == Outcome::deferred;
   set_descriptor_kind(descriptor, {true, describe_caller().scope != Scope::program, is_deferred,
-                                   is_deferred && is_in_library(caller_address, {"/libgfortran", "/libhdf5"})});
+                                   is_deferred && is_in_library(caller_address, {"/libgfortran", "/libhdf5"}),
+                                   static_cast<std::uint16_t>(reply.status.max_link_count)});
   follow_replacements();
 }
 

@@ -34,13 +34,19 @@ void install_remapping_handler(int descriptor) {
 }
 
 void redirect_mappings(const ReceivedReply& reply) {
+  // mprotect() needs the access mode with which the program has opened the file.
+  const long writable =
+      reply.outcome != Outcome::deferred
+          ? -1
+          : syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(), O_RDWR | O_CLOEXEC);
   for (const char* bytes = reply.text.data();; bytes += sizeof(Mapping)) {
     Mapping mapping;
     std::memcpy(&mapping, bytes, sizeof mapping);
-    if (mapping.size == 0) return;
-    syscall(SYS_mmap, mapping.address, mapping.size, PROT_READ, MAP_SHARED | MAP_FIXED, reply.descriptor,
-            mapping.offset);
+    if (mapping.size == 0) break;
+    syscall(SYS_mmap, mapping.address, mapping.size, PROT_READ, MAP_SHARED | MAP_FIXED,
+            writable >= 0 ? writable : reply.descriptor, mapping.offset);
   }
+  if (writable >= 0) syscall(SYS_close, writable);
 }
 
 // A suspended process handles the signal before its next instruction, so it needs no longer timeout.

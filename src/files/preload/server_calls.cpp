@@ -25,7 +25,7 @@ std::array<char, 96> server_assignment;
 bool is_in_container = false;
 bool is_task_process = false;
 std::atomic<bool> has_children;
-std::uint64_t task_process_position = max_position;
+constinit Caller process_task{Scope::task};  ///< Of a process that a task has started.
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
 
@@ -84,9 +84,12 @@ bool can_serve_container() {
     connection = Connection::absent;
     return;
   }
-  const char* position = std::getenv(task_process_variable);
-  is_task_process = position != nullptr;
-  if (is_task_process) task_process_position = std::strtoull(position, nullptr, 10);
+  char* positions = std::getenv(task_process_variable);
+  is_task_process = positions != nullptr;
+  for (std::uint64_t* position :
+       {&process_task.position, &process_task.running_positions.first, &process_task.running_positions.last}) {
+    if (is_task_process) *position = std::strtoull(positions, &positions, 10);
+  }
   connection = Connection::present;
 }
 
@@ -187,12 +190,15 @@ Caller describe_caller() {
   const RuntimeHooks* hooks = runtime_hooks;
   Caller caller = hooks != nullptr ? hooks->describe_caller() : Caller{};
   if (caller.scope != Scope::program) return caller;
-  if (is_task_process) return {.scope = Scope::task, .position = task_process_position};
+  if (is_task_process) return process_task;
   if (thread_origin.owner == nullptr) {
     caller.scope = thread_origin.scope;
     return caller;
   }
-  if (const Caller task = hooks->describe_thread(thread_origin.owner); task.scope == Scope::task) return task;
+  if (Caller task = hooks->describe_thread(thread_origin.owner); task.scope == Scope::task) {
+    if (thread_origin.is_team_member) task.running_positions = {};
+    return task;
+  }
   // The tasks of all workers may share a pool that one of them has started.
   if (!thread_origin.is_team_member) caller.scope = hooks->describe_thread(nullptr).scope;
   return caller;

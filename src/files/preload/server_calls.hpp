@@ -28,7 +28,8 @@ struct ThreadOrigin {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local ThreadOrigin thread_origin;
 /// The origin of a thread that the caller starts.
 ThreadOrigin describe_new_thread(bool is_team_member);
-/// In the environment of a process that a task has started. Its value is the position of the task.
+/// In the environment of a process that a task has started. Its value is the position of the task and
+/// Caller::running_positions, separated by spaces.
 inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.

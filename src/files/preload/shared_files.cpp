@@ -13,6 +13,7 @@ constinit std::array<std::atomic<void*>, 1 << 16> mapped_addresses{};
 std::atomic<std::size_t> used_entry_count;
 DescriptorTable<bool> is_library_file;
 pid_t initial_pid = 0;
+std::atomic<bool> may_mappings_become_writable;
 
 [[gnu::constructor]] void read_initial_pid() { initial_pid = getpid(); }
 
@@ -29,6 +30,13 @@ bool replace_address(void* old_address, void* new_address, std::size_t entry_cou
   return false;
 }
 
+void report_protection(void* address, std::size_t length, int error) {
+  ReceivedReply reply;
+  call_server(
+      {Operation::report_protection, describe_caller(), {}, error, reinterpret_cast<std::uintptr_t>(address), length},
+      "", "", reply);
+}
+
 }  // namespace
 
 void report_mapping(int descriptor, void* address) {
@@ -37,17 +45,23 @@ void report_mapping(int descriptor, void* address) {
   const ServerCall reply(Operation::report_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
 }
 
-void report_snapshot_mapping(int descriptor, void* address) {
-  const std::uint64_t token = get_task_token(descriptor);
-  if (token == 0 || !is_in_task() || !get_descriptor_kind(descriptor).is_from_task || getpid() != initial_pid ||
+void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset, bool is_shared) {
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  if (!kind.is_known || !is_intercepting()) return;
+  if (is_shared && !kind.is_from_task &&
+      (kind.is_deferred || (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR))
+    may_mappings_become_writable = true;
+  const std::uint64_t token = kind.is_from_task ? get_task_token(descriptor) : 0;
+  if ((kind.is_from_task && (token == 0 || !is_in_task())) || getpid() != initial_pid ||
       !replace_address(nullptr, address, mapped_addresses.size()))
     return;
   ReceivedReply reply;
-  call_server({Operation::report_snapshot_mapping,
+  call_server({Operation::report_read_mapping,
                describe_caller(),
                {descriptor},
                0,
                reinterpret_cast<std::uintptr_t>(address),
+               end_offset,
                token},
               "", "", reply);
 }
@@ -71,6 +85,21 @@ int munmap(void* address, size_t length) noexcept {
   if (address != nullptr && replace_address(address, nullptr, used_entry_count))
     const ServerCall reply(Operation::report_unmapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
   return REPRISE_NEXT(munmap)(address, length);
+}
+
+int mprotect(void* address, size_t length, int protection) noexcept {
+  // An allocator may call this while dlsym() allocates.
+  const auto protect = [&] { return static_cast<int>(syscall(SYS_mprotect, address, length, protection)); };
+  int result = protect();
+  if (!may_mappings_become_writable || (protection & PROT_WRITE) == 0 || describe_caller().scope != Scope::program)
+    return result;
+  if (result != 0 && errno == EACCES) {  // The descriptor may have been deferred.
+    report_protection(address, length, EACCES);
+    follow_replacements();
+    result = protect();
+  }
+  if (result == 0) report_protection(address, length, 0);
+  return result;
 }
 
 int close(int descriptor) {

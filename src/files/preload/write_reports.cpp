@@ -36,7 +36,9 @@ std::uint64_t find_write_position() {
   if (counters.has_snapshot_mappings && (caller.can_wait || caller.seen_position != 0))
     return caller.can_wait ? caller.position : caller.seen_position;
   if (caller.seen_position != 0) return caller.oldest_task_position < caller.seen_position ? caller.seen_position : 0;
-  if (!caller.can_wait) return counters.position_with_tasks;
+  // Another process does not know the position. Its cache is valid until the next request, which may add a mapping.
+  if (!caller.can_wait)
+    return counters.has_snapshot_mappings ? ~counters.generation.load() : counters.position_with_tasks.load();
   return caller.has_unfinished_tasks() ? caller.position : 0;
 }
 

@@ -77,9 +77,18 @@ void ContentHistory::keep_bytes(const std::string& location, std::uint64_t size,
   record.failure = error.what();
 }
 
-std::uint64_t ContentHistory::get_end_position(const FileState& file) const {
+std::uint64_t ContentHistory::get_end_position(const FileState& file, std::uint64_t last_position) const {
   const auto records = records_.find(get_original_id(file));
-  return records != records_.end() ? records->second.back().end_position : 0;
+  if (records == records_.end()) return 0;
+  const auto later = std::ranges::upper_bound(records->second, last_position, {}, &Record::end_position);
+  return later != records->second.begin() ? std::prev(later)->end_position : 0;
+}
+
+bool ContentHistory::has_overwritten(FileId id, std::uint64_t position, std::uint64_t end_offset) const {
+  const auto entry = records_.find(id);
+  return entry != records_.end() && std::ranges::any_of(entry->second, [&](const Record& record) {
+           return record.end_position > position && record.size != 0 && record.offset < end_offset;
+         });
 }
 
 bool ContentHistory::has_changed(FileId id, std::uint64_t position, std::uint64_t offset, std::uint64_t size) const {
@@ -251,7 +260,8 @@ Descriptor ContentHistory::open_snapshot(const FileState& file, std::uint64_t po
   try {
     Snapshot& snapshot = get_snapshot(file, id, attributes);
     if (needs_content) update_snapshot(snapshot, file, id, attributes, records);
-    set_attributes(get_descriptor_path(snapshot.file), attributes);
+    // A process that has inherited the snapshot sees its status change time.
+    if (read_attributes(snapshot.file) != attributes) set_attributes(get_descriptor_path(snapshot.file), attributes);
     return open_path(get_descriptor_path(snapshot.file), flags & ~(O_NOFOLLOW | O_CREAT | O_TRUNC | O_DIRECT));
   } catch (const std::runtime_error& error) {
     throw Error(fmt::format("a task reads {}, whose content at its launch cannot be kept: {}", name, error.what()));

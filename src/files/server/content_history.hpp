@@ -28,8 +28,10 @@ class ContentHistory {
   void add_mapped_file(FileId id) { mapped_ids_.insert(id); }
   /// The number of the next record.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
-  /// The unfinished tasks before the result see another content of the program's `file` than the present one.
-  [[nodiscard]] std::uint64_t get_end_position(const FileState& file) const;
+  /// The unfinished tasks before the result see another content of the program's `file` than one at `last_position`.
+  [[nodiscard]] std::uint64_t get_end_position(const FileState& file, std::uint64_t last_position) const;
+  /// Whether bytes of `id` before `end_offset` have been overwritten since the launch at `position`.
+  [[nodiscard]] bool has_overwritten(FileId id, std::uint64_t position, std::uint64_t end_offset) const;
   /// Whether reading `size` bytes at `offset` of `id` gives another result than at the launch at `position`. With
   /// `unknown_size`, that is whether the file has changed.
   [[nodiscard]] bool has_changed(FileId id, std::uint64_t position, std::uint64_t offset, std::uint64_t size) const;

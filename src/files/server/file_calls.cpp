@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <cstddef>
 #include <random>
@@ -104,11 +105,15 @@ bool are_hard_links(const FileView& view, const FileState& file, const FileState
   return file.inode == other.inode && file == other;
 }
 
-void append_directory_record(std::string& records, const std::string& name, FileKind kind) {
+/// The inode number is a hash of the path. Real ones differ between nodes, and `find` sorts large directories by them.
+void append_directory_record(std::string& records, const std::string& directory, const std::string& name,
+                             FileKind kind) {
   constexpr std::array<unsigned char, 6> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN, DT_FIFO};
   dirent64 record{};
   record.d_reclen = (offsetof(dirent64, d_name) + name.size() + alignof(dirent64)) & ~(alignof(dirent64) - 1);
-  record.d_ino = record.d_off = records.size() + record.d_reclen;
+  record.d_off = records.size() + record.d_reclen;
+  record.d_ino =
+      XXH3_64bits_withSeed(name.data(), name.size(), XXH3_64bits(directory.data(), directory.size())) >> 1U | 1U;
   record.d_type = types[static_cast<std::size_t>(kind)];
   name.copy(record.d_name, sizeof record.d_name - 1);
   records.append(reinterpret_cast<const char*>(&record), record.d_reclen);
@@ -216,6 +221,7 @@ FileReply FileCalls::open_for_task(const FileState& file, int flags, const Acces
           .value = get_snapshot_token(file),
           .status = {.is_set = live_size.has_value(),
                      .size = live_size.value_or(0),
+                     .max_link_count = file.link_count,
                      .snapshot_id = history.get_snapshot_id(file, access.caller.position)}};
 }
 
@@ -239,21 +245,36 @@ std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const A
   return std::nullopt;
 }
 
-void FileCalls::add_snapshot_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t token,
-                                     const Access& access) {
-  const bool is_input = is_input_token(token);
-  const TaskInputs::Copy* copy = is_input ? task_inputs_.find_copy(token) : nullptr;
-  if (copy != nullptr && copy->position <= access.caller.position)
-    return add_snapshot_mapping(descriptor_path, address, copy->snapshot_token, access);
-  const std::optional<FileState> file = is_input ? find_task_input(token, access) : find_snapshot_file(token, access);
-  if (!file) return;
-  // No task runs when the copy is made, so the mapping can move to it with those of the program.
-  if (view_.role.are_launches_synchronous) return copies_.add_reader(*file, open_path(descriptor_path, O_PATH));
-  SharedFiles& shared_files = editor_.get_shared_files();
-  const FileId id = is_input ? get_input_id(token) : get_original_id(*file);
-  shared_files.add_snapshot_mapping(access.pid, address, id, access.caller.position, view_.format_path(file->path));
-  if (copy != nullptr || editor_.get_content_history().has_changed(id, access.caller.position, 0, unknown_size))
-    shared_files.record_change(id);
+void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
+                                 std::uint64_t token, const Access& access) {
+  SharedFiles::ReadMapping mapping{read_file_id(descriptor_path), end_offset, "a file", token != 0};
+  const Caller& caller = access.caller;
+  const TaskInputs::Copy* copy = is_input_token(token) ? task_inputs_.find_copy(token) : nullptr;
+  if (copy != nullptr && copy->position <= caller.position) token = copy->snapshot_token;
+  if (token != 0) {
+    const std::optional<FileState> file =
+        is_input_token(token) ? find_task_input(token, access) : find_snapshot_file(token, access);
+    if (!file) return;
+    // No task runs when the copy is made, so the mapping can move to it with those of the program.
+    if (view_.role.are_launches_synchronous) return copies_.add_reader(*file, open_path(descriptor_path, O_PATH));
+    mapping.id = is_input_token(token) ? get_input_id(token) : get_original_id(*file);
+    mapping.name = view_.format_path(file->path);
+  }
+  // The unfinished tasks of earlier launches may use the mapping too.
+  const std::uint64_t first_position = std::min(caller.oldest_task_position, caller.position);
+  const ContentHistory& history = editor_.get_content_history();
+  if (is_task(access) && !view_.role.are_launches_synchronous &&
+      ((copy != nullptr && copy->position > first_position) ||
+       history.has_changed(mapping.id, caller.position, 0, end_offset) ||
+       history.has_overwritten(mapping.id, first_position, end_offset)))
+    SharedFiles::throw_mapping_conflict(mapping.name);
+  editor_.get_shared_files().add_read_mapping(access.pid, address, std::move(mapping));
+}
+
+void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& access) {
+  const auto deferred =
+      std::ranges::find_if(deferred_files_, [&](const auto& entry) { return entry.first.second == inode; });
+  if (deferred != deferred_files_.end()) make_writable(deferred->first, 0, access);
 }
 
 FileReply FileCalls::reply_with_renewal(FileId id, Descriptor descriptor, const FileState& file) {
@@ -437,7 +458,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
       const TaskInputs::Copy copy{get_snapshot_token(view_.resolve_path(file.path, false, internal_access)),
                                   access.caller.position};
       if (const std::uint64_t token = task_inputs_.add_copy(view_.get_content_key(file), copy))
-        editor_.get_shared_files().record_change(get_input_id(token));
+        editor_.get_shared_files().check_change(get_input_id(token), 0, access.caller.position);
     }
     // Tasks may read through a descriptor of the program, which now moves to the empty file.
     if (is_truncated && !is_unread && view_.oldest_task_position < access.caller.position)
@@ -480,6 +501,15 @@ FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool
   auto replacement = copies_.find_replacement(pid, first_index, must_be_mapped);
   if (!replacement) return {};
   auto& [replaced_file, index, copy, mappings] = *replacement;
+  for (const Mapping& mapping : mappings) {
+    SharedFiles::ReadMapping* read_mapping = editor_.get_shared_files().find_read_mapping(pid, mapping.address);
+    if (read_mapping == nullptr) continue;
+    read_mapping->id = read_file_id(get_descriptor_path(copy));
+    if (pid == view_.issuing_pid && !view_.role.are_launches_synchronous &&
+        editor_.get_content_history().has_changed(read_mapping->id, view_.oldest_task_position, 0,
+                                                  read_mapping->end_offset))
+      SharedFiles::throw_mapping_conflict(read_mapping->name);
+  }
   mappings.emplace_back();
   return {deferred_files_.contains(replaced_file.id) ? Outcome::deferred : Outcome::done, std::move(copy),
           std::string(reinterpret_cast<const char*>(mappings.data()), mappings.size() * sizeof(Mapping)), index + 1,
@@ -633,7 +663,8 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
                                  : FileId{};
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {is_version && file.source == FileSource::original, attributes.mode, attributes.size,
-                     attributes.modification_time, copies_.count_links(file), snapshot_id}};
+                     attributes.modification_time,
+                     snapshot_id != FileId{} ? file.link_count : copies_.count_links(file), snapshot_id}};
 }
 
 FileReply FileCalls::locate_file(const std::string& path, bool is_executed, const Access& access) {
@@ -692,13 +723,14 @@ FileReply FileCalls::canonicalize_path(const std::string& path, const Access& ac
 FileReply FileCalls::list_directory(const std::string& path, const Access& access) {
   const FileState directory = resolve_path(path, true, access);
   if (is_direct(directory)) return reply_directly(directory);
+  const std::string short_path = shorten_path(directory.path + '/', view_.options.working_directory);
   std::string records;
-  for (const char* name : {".", ".."}) append_directory_record(records, name, FileKind::directory);
+  for (const char* name : {".", ".."}) append_directory_record(records, short_path, name, FileKind::directory);
   if (directory.is_directory()) {
     for (const auto& [name, kind] : view_.list_directory(directory, access))
-      append_directory_record(records, name, kind);
+      append_directory_record(records, short_path, name, kind);
     if (const std::string cache = view_.get_private_bytecode_cache(directory); read_attributes(cache).is_directory())
-      append_directory_record(records, bytecode_cache_name, FileKind::directory);
+      append_directory_record(records, short_path, bytecode_cache_name, FileKind::directory);
   }
   records.append(sizeof(dirent64),
                  '\0');  // It ends the list, and lets a caller copy the last record as a whole struct.

@@ -49,9 +49,11 @@ class FileCalls {
 
   /// See Operation::renew_snapshot.
   FileReply renew_snapshot(const std::string& descriptor_path, std::uint64_t token, int flags, const Access& access);
-  /// See Operation::report_snapshot_mapping.
-  void add_snapshot_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t token,
-                            const Access& access);
+  /// See Operation::report_read_mapping. `token` is 0 for a descriptor of the program.
+  void add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
+                        std::uint64_t token, const Access& access);
+  /// Replaces the file of a deferred descriptor with `inode` by a copy, to which its mappings then move.
+  void make_mapped_file_writable(std::uint64_t inode, const Access& access);
 
   /// Throws Error if `descriptor_path` leads to a private copy, to which a write has failed with the errno `error`.
   void check_failed_write(const std::string& descriptor_path, int error) const;

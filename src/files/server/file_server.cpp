@@ -244,7 +244,8 @@ void FileServer::serve_connection(const Descriptor& connection) {
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
                      dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
-                     dynamic_cast<const RestartError*>(&error) != nullptr});
+                     dynamic_cast<const RestartError*>(&error) != nullptr,
+                     dynamic_cast<const LaunchStallError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
@@ -309,6 +310,7 @@ void FileServer::update_position(Caller& caller) {
   if (caller.scope == Scope::task) return;
   issuing_thread_ = caller;
   if (caller.scope != Scope::program) return;  // The runtime's own requests do not say which tasks have finished.
+  editor_.get_shared_files().remove_exited_processes(caller.position);
   editor_.release_task_states(caller.oldest_task_position);
   contexts_.release_contexts(caller.oldest_task_position);
   counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
@@ -365,6 +367,8 @@ FileReply FileServer::handle_request(Request request) {
       return {};
     case Operation::report_stalled_task:
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
+    case Operation::report_stalled_launch:
+      throw LaunchStallError(request.paths[0] + " waits for a lock while its launch waits for it");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       view_.records.expect_records(read_records(), request.value, request.flags != 0);
@@ -435,8 +439,11 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   switch (request.operation) {
     case Operation::renew_snapshot:
       return calls_.renew_snapshot(location, request.value, request.flags, access);
-    case Operation::report_snapshot_mapping:
-      calls_.add_snapshot_mapping(location, request.value, request.size, access);
+    case Operation::report_read_mapping:
+      calls_.add_read_mapping(location, request.value, request.size, request.token, access);
+      return {};
+    case Operation::report_protection:
+      record_protection(request, access);
       return {};
     case Operation::check_task_read:
       if (view_.role.are_launches_synchronous ||
@@ -449,8 +456,7 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return {};
     case Operation::prepare_write:
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
-      editor_.get_shared_files().record_change(read_file_id(location));
-      return {.value = history.keep_range(location, access.caller.position, request.value, request.size)};
+      return {.value = prepare_write(location, request.value, request.size, access)};
     case Operation::report_mapping:
     case Operation::report_unmapping:
     case Operation::report_library_file:
@@ -469,6 +475,29 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   }
 }
 
+std::uint64_t FileServer::prepare_write(const std::string& location, std::uint64_t offset, std::uint64_t size,
+                                        const Access& access) {
+  const std::uint64_t position = access.caller.position;
+  const std::uint64_t mapped_size =
+      editor_.get_shared_files().check_change(read_file_id(location), size != 0 ? offset : unknown_size, position);
+  return std::max(mapped_size, editor_.get_content_history().keep_range(location, position, offset, size));
+}
+
+void FileServer::record_protection(const Request& request, const Access& access) {
+  for (const MappedFile& file : list_shared_mappings(request.pid)) {
+    if (file.address >= request.value + request.size || request.value >= file.address + file.size) continue;
+    const FileId id = read_file_id(file.path);
+    if (request.flags != 0) {
+      calls_.make_mapped_file_writable(file.inode, access);
+    } else if (id.second == file.inode && !is_system_path(file.path)) {
+      editor_.get_content_history().add_mapped_file(id);
+      editor_.get_shared_files().add_mapping(request.pid, file.address, id, access.caller.position);
+      if (view_.oldest_task_position < access.caller.position || counters_->has_snapshot_mappings)
+        prepare_write(file.path, file.offset, file.size, access);
+    }
+  }
+}
+
 void FileServer::record_shared_file(const Request& request) {
   SharedFiles& files = editor_.get_shared_files();
   const int descriptor = request.directories[0];
@@ -484,38 +513,60 @@ void FileServer::record_shared_file(const Request& request) {
   if (request.caller.scope == Scope::program) files.add_mapping(request.pid, request.value, id, position);
 }
 
-std::uint64_t FileServer::find_ambiguous_position(const Request& request, const std::string& path) {
-  const Caller& caller = request.caller;
+std::uint64_t FileServer::find_change_position(const Request& request, const std::string& path, const Access& access,
+                                               std::uint64_t last_position) {
   const bool is_read = request.operation == Operation::open && (request.flags & (O_WRONLY | O_CREAT | O_TRUNC)) == 0;
   const bool is_listing = request.operation == Operation::list_directory;
-  if (caller.seen_position == 0 || !caller.has_unfinished_tasks() || view_.role.are_launches_synchronous ||
-      request.have_tasks_finished == true || (!is_read && !is_listing && request.operation != Operation::look_up))
+  if (view_.role.are_launches_synchronous || (!is_read && !is_listing && request.operation != Operation::look_up))
     return 0;
   std::vector<FileState> files;
-  const FileState file = view_.resolve_path(path, true, internal_access, &files);
+  const FileState file = view_.resolve_path(path, true, access, &files);
   files.push_back(file);
   std::uint64_t position = 0;
+  const auto add_states = [&](const auto& states) {
+    for (const FileView::TaskState& state : states) {
+      if (state.end_position <= last_position) position = std::max(position, state.end_position);
+    }
+  };
   for (const FileState& entry : files) {
     // The thread must wait for an output anyway.
     if (const auto states = view_.states_for_tasks.find(entry.path);
         states != view_.states_for_tasks.end() && entry.source != FileSource::output)
-      position = std::max(position, states->second.back().end_position);
+      add_states(states->second);
   }
   if (is_listing) {
     for (const auto& [name, states] : get_descendants(view_.states_for_tasks, file.path)) {
-      if (get_parent_path(name) == file.path) position = std::max(position, states.back().end_position);
+      if (get_parent_path(name) == file.path) add_states(states);
     }
   }
-  if (is_read && file.source == FileSource::program && file.kind == FileKind::regular) {
-    const bool is_shared = editor_.get_shared_files().is_shared(request.pid, get_original_id(file), caller.position);
-    position = std::max(position, is_shared ? caller.position : editor_.get_content_history().get_end_position(file));
+  if (is_listing || file.source != FileSource::program || file.kind != FileKind::regular) return position;
+  if (is_read && editor_.get_shared_files().is_shared(request.pid, get_original_id(file), request.caller.position))
+    return std::min(request.caller.position, last_position);
+  // The program's own threads often poll the size of a file.
+  if (!is_read && access.caller.scope != Scope::task) return position;
+  return std::max(position, editor_.get_content_history().get_end_position(file, last_position));
+}
+
+std::uint64_t FileServer::find_ambiguous_position(const Request& request, const std::string& path,
+                                                  const Access& access) {
+  const Caller& caller = request.caller;
+  const auto [first_position, last_position] = caller.running_positions;
+  std::uint64_t position = 0;
+  bool is_conflict = false;
+  if (first_position < last_position) {
+    // Each of those tasks may be waiting for a thread of its own, so this one cannot wait for their end.
+    is_conflict = find_change_position(request, path, internal_access, last_position) > first_position ||
+                  find_change_position(request, path, access, last_position) > first_position ||
+                  (!request.paths[0].starts_with('/') && request.directories[0] == AT_FDCWD &&
+                   contexts_.has_directory_changed(first_position, last_position));
+  } else if (caller.seen_position != 0 && caller.has_unfinished_tasks() && request.have_tasks_finished != true) {
+    position = find_change_position(request, path, internal_access, max_position);
+    is_conflict = position != 0 && request.have_tasks_finished == false;
   }
-  if (position != 0 && request.have_tasks_finished == false) {
-    throw LaunchConflictError(
-        fmt::format("a thread that may work for a task uses {}, which has changed since the launch of that task",
-                    view_.format_path(file.path)));
-  }
-  return position;
+  if (!is_conflict) return position;
+  throw LaunchConflictError(
+      fmt::format("a thread that may work for a task uses {}, which has changed since the launch of that task",
+                  view_.format_path(path)));
 }
 
 FileReply FileServer::handle_output_request(const Request& request) {
@@ -569,7 +620,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
                                                        : calls_.make_writable(id, flags, access);
   }
   const std::string path = get_absolute_path(request, 0);
-  if (const std::uint64_t position = find_ambiguous_position(request, path))
+  if (const std::uint64_t position = find_ambiguous_position(request, path, access))
     return {.outcome = Outcome::ambiguous, .value = position};
   switch (request.operation) {
     case Operation::open:

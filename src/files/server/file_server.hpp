@@ -22,6 +22,7 @@ class FileServer {
     bool is_output_conflict = false;          ///< See OutputConflictError.
     bool is_launch_conflict = false;          ///< See LaunchConflictError.
     bool needs_restart = false;               ///< See RestartError.
+    bool is_launch_stall = false;             ///< See LaunchStallError.
   };
   /// Must end the program.
   using FailureHandler = std::function<void(const Failure& failure)>;
@@ -66,8 +67,16 @@ class FileServer {
   FileReply handle_container_request(Request request, Access access, const ContainerMounts& mounts);
   FileReply handle_descriptor_request(const Request& request, const Access& access);
   /// Returns the position for Outcome::ambiguous, or 0.
-  std::uint64_t find_ambiguous_position(const Request& request, const std::string& path);
+  std::uint64_t find_ambiguous_position(const Request& request, const std::string& path, const Access& access);
+  /// Returns the position of the last change up to `last_position` that affects the reply to `request`, or 0.
+  std::uint64_t find_change_position(const Request& request, const std::string& path, const Access& access,
+                                     std::uint64_t last_position);
   void record_shared_file(const Request& request);
+  /// See Operation::report_protection.
+  void record_protection(const Request& request, const Access& access);
+  /// See Operation::prepare_write.
+  std::uint64_t prepare_write(const std::string& location, std::uint64_t offset, std::uint64_t size,
+                              const Access& access);
   FileReply handle_output_request(const Request& request);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.

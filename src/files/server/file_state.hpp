@@ -107,6 +107,11 @@ struct LaunchConflictError : Error {
   using Error::Error;
 };
 
+/// The tasks of a synchronous launch wait for a lock, so they must run on the issuing thread, which may hold it.
+struct LaunchStallError : Error {
+  using Error::Error;
+};
+
 /// Ends a request with an errno value.
 [[noreturn]] inline void throw_errno(int error) { throw std::system_error(error, std::generic_category()); }
 

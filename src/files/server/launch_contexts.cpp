@@ -32,6 +32,11 @@ const LaunchContexts::Context* LaunchContexts::find_context(ContextPart part, co
   return &*context;
 }
 
+bool LaunchContexts::has_directory_changed(std::uint64_t first_position, std::uint64_t last_position) const {
+  const auto context = std::ranges::upper_bound(contexts_, first_position, {}, &Context::end_position);
+  return context != contexts_.end() && context->end_position <= last_position;
+}
+
 void LaunchContexts::release_contexts(std::uint64_t position) {
   while (!contexts_.empty() && contexts_.front().end_position <= position) contexts_.pop_front();
   task_changes_.erase(task_changes_.begin(), task_changes_.lower_bound({position, 0, {}}));

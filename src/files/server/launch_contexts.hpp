@@ -23,6 +23,8 @@ class LaunchContexts {
   void add_task_change(ContextPart part, const Access& access);
   /// Returns null if the process of `access` has the right value of `part`.
   [[nodiscard]] const Context* find_context(ContextPart part, const Access& access) const;
+  /// Whether the launches from `first_position` to `last_position` may have different working directories.
+  [[nodiscard]] bool has_directory_changed(std::uint64_t first_position, std::uint64_t last_position) const;
   /// The tasks before `position` have finished.
   void release_contexts(std::uint64_t position);
 

@@ -260,7 +260,7 @@ void ViewEditor::detach_copy(const std::string& path) {
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
   if (view_.role.is_writer()) real_files_.check_epoch();
-  if ((open_flags & O_TRUNC) != 0) shared_files_.record_change(read_file_id(file.location));
+  if ((open_flags & O_TRUNC) != 0) shared_files_.check_change(read_file_id(file.location), 0, access.caller.position);
   if ((open_flags & O_TRUNC) != 0 && view_.oldest_task_position < access.caller.position)
     content_history_.keep_range(file.location, access.caller.position, 0, unknown_size);
   ++change_count_;

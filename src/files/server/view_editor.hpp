@@ -124,7 +124,7 @@ class ViewEditor {
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
   ContentHistory content_history_{private_files_, counters_};
-  SharedFiles shared_files_{counters_};
+  SharedFiles shared_files_{view_, counters_};
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};

@@ -1,0 +1,25 @@
+import sys
+import time
+
+import numpy as np
+import reprise
+
+IS_CONTROL = sys.argv[1] == "control"
+
+
+def read_flux() -> int:
+    time.sleep(0.1)
+    return int(flux[0])
+
+
+np.zeros(100, np.uint8).tofile("flux.bin")
+flux = np.memmap("flux.bin", mode="r")
+runtime = reprise.Runtime()
+futures = []
+for step in range(1, 7):
+    with open("flux.bin", "r+b") as file:
+        file.write(bytes([step]) * 100)
+    futures.append(runtime.reduce("max", runtime.launch_index(read_flux, 2)))
+    if IS_CONTROL:
+        runtime.wait(futures[-1])
+print(*[int(runtime.wait(future)) for future in futures], flush=True)
