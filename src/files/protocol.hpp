@@ -133,6 +133,8 @@ enum class Operation : std::uint8_t {
   /// Sends `remapping_signal` to the other processes that still have a replaced file mapped, and returns their number.
   /// With the `flags` 1, it forgets those files instead.
   request_remapping,
+  /// The process has opened the FIFO `directories[0]`. A direct reply to Operation::open asks for this with a value.
+  confirm_fifo_open,
   /// A write to `directories[0]` has failed with the errno value `flags`.
   report_failed_write,
   /// Returns the copy of the first replaced file from index `value` on that the process may have open or mapped, and

@@ -31,8 +31,10 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   return descriptor;
 }
 
-/// Marks an input on which the process acts directly as the server marks those of the view. Returns `descriptor`.
-int mark_direct_input(int descriptor, int flags) {
+/// Follows the call for a direct `reply`, and marks an input as the server marks those of the view. Returns
+/// `descriptor`.
+int finish_direct_open(const ServerCall& reply, int descriptor, int flags) {
+  if (descriptor >= 0 && reply.value != 0) const ServerCall confirmation(Operation::confirm_fifo_open, {descriptor});
   if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;
   if (describe_caller().scope != Scope::program) return descriptor;
   syscall(SYS_fcntl, descriptor, F_SETSIG, program_descriptor_signal);
@@ -40,15 +42,15 @@ int mark_direct_input(int descriptor, int flags) {
   return descriptor;
 }
 
-FILE* mark_direct_input(FILE* stream, int flags) {
-  if (stream != nullptr) mark_direct_input(fileno(stream), flags);
+FILE* finish_direct_open(const ServerCall& reply, FILE* stream, int flags) {
+  if (stream != nullptr) finish_direct_open(reply, fileno(stream), flags);
   return stream;
 }
 
 int open_file(PathAt target, int flags, mode_t mode) {
   ServerCall reply(Operation::open, target, flags | get_live_flag(), mode);
   if (reply.is_direct())
-    return mark_direct_input(REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode), flags);
+    return finish_direct_open(reply, REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags);
 }
 
@@ -147,7 +149,7 @@ int open(const char* path, int flags, ...) {
   va_end(arguments);
   if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags | get_live_flag(), mode);
-  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(open)(reply.get_path(), flags, mode), flags);
+  if (reply.is_direct()) return finish_direct_open(reply, REPRISE_NEXT(open)(reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags, __builtin_return_address(0));
 }
 REPRISE_ALIAS(open64, open);
@@ -163,7 +165,7 @@ FILE* fopen(const char* path, const char* mode) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(fopen)(path, mode);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags == O_RDONLY ? get_live_flag() : flags, 0666);
-  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
+  if (reply.is_direct()) return finish_direct_open(reply, REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
   if (std::strstr(mode, ",ccs=") != nullptr) {  // fdopen() ignores the encoding.
@@ -182,7 +184,7 @@ FILE* freopen(const char* path, const char* mode, FILE* stream) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(freopen)(path, mode, stream);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
-  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(freopen)(reply.get_path(), mode, stream), flags);
+  if (reply.is_direct()) return finish_direct_open(reply, REPRISE_NEXT(freopen)(reply.get_path(), mode, stream), flags);
   const int descriptor = take_stream_descriptor(reply, flags | O_CLOEXEC);
   // With an invalid descriptor, this closes the stream as a failed freopen() must.
   FILE* result = reopen_descriptor(descriptor, mode, [&](const char* file, const char* file_mode) {

@@ -373,7 +373,11 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     return {.descriptor = open_path(locate_directory(file), flags)};
   }
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
-  if (file.kind == FileKind::fifo) return reply_with_fifo(file);
+  if (file.kind == FileKind::fifo) {
+    FileReply reply = reply_with_fifo(file);
+    reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags) ? 1 : 0;
+    return reply;
+  }
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
@@ -767,6 +771,7 @@ FileReply FileCalls::make_special_file(const std::string& path, mode_t mode, con
   editor_.replace_file(file, access, true, [&](const std::string& location) {
     create_fifo(location, mode & ALLPERMS);
     apply_umask(location, mode & ALLPERMS, access.pid);
+    fifos_.add_fifo(location);
   });
   return {};
 }

@@ -3,6 +3,7 @@
 #include "files/separation.hpp"
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
+#include "files/server/program_fifos.hpp"
 #include "files/server/task_inputs.hpp"
 
 namespace reprise::files {
@@ -37,6 +38,7 @@ class FileCalls {
   FileReply declare_input(const std::string& path, const Access& access);
   FileReply traverse_tree(const std::string& path, const Access& access);
   FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
+  ProgramFifos& get_fifos() { return fifos_; }
   /// See Operation::count_links.
   [[nodiscard]] std::uint64_t count_links(FileId id) const;
 
@@ -110,6 +112,7 @@ class FileCalls {
   AttributeChanges& attributes_;
   Counters& counters_;
   TaskInputs task_inputs_{counters_};
+  ProgramFifos fifos_{view_};
   std::map<std::uint32_t, std::string> snapshot_paths_;  ///< By the upper half of their tokens.
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;

@@ -19,6 +19,7 @@ namespace reprise::files {
 namespace {
 
 constexpr int maintenance_interval_milliseconds = 1000;
+constexpr int fifo_interval_milliseconds = 50;
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
 std::string generate_address() {
@@ -183,6 +184,7 @@ void FileServer::serve_requests() {
   while (!is_stopping_) {
     std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}};
     for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
+    calls_.get_fifos().append_sources(sources);
     if (poll(sources.data(), sources.size(), timeout) < 0) continue;
     const std::scoped_lock lock(view_mutex_);
     for (std::size_t index = connections.size(); index-- != 0;) {
@@ -199,10 +201,16 @@ void FileServer::serve_requests() {
     // Only a fast-forward installs its copies.
     const bool needs_space = !view_.role.is_executing && editor_.get_private_files().has_copies();
     timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
+    if (calls_.get_fifos().has_waiting_process()) timeout = fifo_interval_milliseconds;
   }
 }
 
 void FileServer::perform_maintenance() {
+  try {
+    calls_.get_fifos().serve_fifos();
+  } catch (const std::exception& error) {
+    handle_failure_({error.what()});
+  }
   if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
   const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
@@ -467,6 +475,9 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return {.value = calls_.count_links(read_file_id(location))};
     case Operation::request_remapping:
       return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
+    case Operation::confirm_fifo_open:
+      calls_.get_fifos().confirm_open(read_file_id(location));
+      return {};
     case Operation::report_failed_write:
       calls_.check_failed_write(location, request.flags);
       return {};
@@ -672,6 +683,7 @@ FileReply FileServer::start_execution(const Request& request) try {
     copies_.keep_inodes();
   }
   view_.role.is_executing = true;
+  calls_.get_fifos().serve_fifos();
   // The waits of a fast-forward do not cover the outputs that this epoch restores.
   view_.published_position = view_.role.are_outputs_synchronous ? request.caller.position : 0;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
