@@ -47,13 +47,18 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   }
   is_visible |= view_.role.are_outputs_synchronous && view_.role.is_executing;
   if (view_.role.is_executing && !view_.usages.empty()) {
-    const std::string directory = view_.resolve_path(get_parent_path(first_path), true, internal_access).path;
-    const std::string resolved_path = directory + '/' + get_file_name(first_path);
-    editor_.get_directory_attributes().keep_time(directory);
-    prepare_real_path(first_path, resolved_path, is_store, access);
-    view_.announce_directories(resolved_path, access.caller.position);
-    is_visible |= view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
-                  view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path) || has_used_point(output);
+    // The paths of the other points matter only if the program has used one of them.
+    const bool is_point_used = has_used_point(output);
+    for (std::uint64_t point = 0; point < (is_point_used ? point_count : 1); ++point) {
+      const std::string point_path = format_point_path(path, point_count, point);
+      const std::string directory = view_.resolve_path(get_parent_path(point_path), true, internal_access).path;
+      const std::string resolved_path = directory + '/' + get_file_name(point_path);
+      editor_.get_directory_attributes().keep_time(directory);
+      prepare_real_path(point_path, resolved_path, is_store, access);
+      view_.announce_directories(resolved_path, access.caller.position);
+      is_visible |= is_point_used || view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
+                    view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
+    }
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
