@@ -3,12 +3,13 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 
 #include "c/api_call.hpp"
-#include "c/bound_values.hpp"
 #include "c/process_exit.hpp"
+#include "c/python_support.hpp"
 #include "identity/program_identity.hpp"
 #include "runtime/forked_child.hpp"
 
@@ -19,7 +20,8 @@ BindingState* binding_state = nullptr;
 
 namespace {
 
-SharedRuntime* owned_runtime = nullptr;  ///< Set if reprise_initialize() created it.
+SharedRuntime* owned_runtime = nullptr;         ///< Set if reprise_initialize() created it.
+std::atomic<bool> has_several_workers = false;  ///< Tasks cannot read the options, which a recovery replaces.
 
 std::string format_site(CallSite site) {
   return site.line == 0 ? site.file : fmt::format("{}:{}", site.file, site.line);
@@ -105,6 +107,8 @@ using namespace bindings;
 SharedRuntime::SharedRuntime() {
   if (binding_state != nullptr) throw Error("the process already has a SharedRuntime");
   binding_state = new BindingState{*this};
+  const RuntimeOptions& options = binding_state->frontend.context.options;
+  has_several_workers = !options.is_sequential && options.worker_count > 1;
   thread_local const ExitFinisher finisher;
   std::atexit(refuse_unfinished_exit);
 }
@@ -143,6 +147,8 @@ void reprise_declare_bound_values(const char* task_name, const char* values, std
                                                 frontend.position + backend.count_unreleased_positions());
   });
 }
+
+bool reprise_is_in_concurrent_task() { return reprise::active_task.type != nullptr && has_several_workers; }
 
 void reprise_record_python_exception() {
   if (binding_state != nullptr) binding_state->frontend.has_python_exception = true;

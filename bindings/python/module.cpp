@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 
 #include "../c/process_exit.hpp"
+#include "../c/python_support.hpp"
 #include "closure.hpp"
 #include "file_writes.hpp"
 #include "tasks.hpp"
@@ -324,6 +325,7 @@ PYBIND11_MODULE(_reprise, module) {
   module.def("finish_runtime", &finish_runtime);
   module.def("record_exception", &reprise_record_python_exception);
   module.def("destroy_released_closures", &Closure::destroy_released);
+  module.def("is_in_concurrent_task", &reprise_is_in_concurrent_task);
   module.def("find_launch_variable", &find_launch_variable);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(

@@ -13,7 +13,7 @@
 #include <set>
 #include <thread>
 
-#include "../c/bound_values.hpp"
+#include "../c/python_support.hpp"
 #include "closure.hpp"
 #include "output/open_files.hpp"
 

@@ -21,6 +21,7 @@ from ._environment import observe_environment
 from ._error_state import isolate_error_states
 from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects, restore_shared_objects
 from ._modules import declare_modules
+from ._redirection import isolate_redirections
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
@@ -114,6 +115,7 @@ def wait_before_shutdown() -> None:
 wait_before_shutdown()
 observe_environment()
 isolate_error_states()
+isolate_redirections()
 
 
 class Runtime(_reprise.Runtime):  # type: ignore[misc]

@@ -1,7 +1,11 @@
+// Functions that libreprise exports for the Python module.
 #pragma once
 
 #include <cstddef>
 
 /// Passes `size` bytes at `values` to ProgramIdentity::add_bound_values() for the next launch. A refusal fails the run
-/// and throws reprise::Error. It is exported for the Python module.
+/// and throws reprise::Error.
 extern "C" void reprise_declare_bound_values(const char* task_name, const char* values, std::size_t size);
+
+/// Whether this thread runs a task, and other threads may run the program or other tasks meanwhile.
+extern "C" bool reprise_is_in_concurrent_task();

@@ -1,0 +1,12 @@
+# The lines of a Python `main` are lost while a task uses `contextlib.redirect_stdout`
+
+- Case: models-task-redirect-loses-lines, and tests/python/redirection_test.py. It fails on 3920f81 too
+- Finder: a model tester of the part `models`
+- Cause: `sys.stdout` belongs to the process. Two tasks that overlap could also leave one's target in it for good.
+- Fix: With several workers, a task's redirection installs a `StreamRouter`, which selects the stream by thread. The last task to leave
+  removes it. One worker and `--sequential` use `contextlib` as it is.
+- Cost: Meanwhile `sys.stdout` is neither the target nor an instance of its class. Threads other than the main one and the workers
+  follow the latest redirection, as before.
+- Remainder: A task that assigns to `sys.stdout`, or replaces descriptor 1, still changes a global variable of the process.
+- Rejected: A subclass for the module `sys` would see assignments, but importlib creates every module with `type(sys)`. Pausing `main`
+  would deadlock while it waits for the task's output file.
