@@ -11,3 +11,5 @@
 - Fix: None. The case is expected to fail. gfortran 12 crashes on `%im` of an array for every assumed-rank dummy that is not
   `bind(c)`, whether it is `contiguous`, `target`, `optional` or `asynchronous`. One procedure for each rank compiles, but then
   an assumed-rank actual argument does not, and `state%amplitudes%im` silently gets the real and imaginary parts in turn.
+- Second attempt: With an explicit rank and `contiguous`, gfortran 12 packs `state%amplitudes%im` and `cells%level` correctly. But an
+  `associate` name for a row then silently gives consecutive elements, so a compile error would become a wrong answer.

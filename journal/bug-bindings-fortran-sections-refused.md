@@ -20,3 +20,5 @@
 | `type(*)` | All arrays are right. An `int8` scalar equals an empty text, and `z%im` crashes the compiler |
 | `class(*)` | Sections and texts are right, and components can be refused. A caller's `type(*)` dummy no longer compiles |
 | A generic name | It needs one procedure for each combination of the ranks of 8 arguments, and takes no assumed rank |
+| An explicit rank and `contiguous` | An `associate` name for a row silently gives consecutive elements |
+| `bind(c)` and `contiguous`, defined in Fortran | The callee packs every form, but takes the first component for `cells%level` and `z%re` for `z%im` |
