@@ -182,13 +182,16 @@ void check_views_released(const Task& task, const py::tuple& arguments) {
 }
 
 /// Handing the GIL to a waiting thread costs more than a short task, so workers poll for their turn instead.
-std::unique_lock<std::mutex> wait_for_turn(const Task& task) {
-  static std::mutex mutex;
+std::unique_lock<std::timed_mutex> wait_for_turn(const Task& task) {
+  using namespace std::chrono_literals;
+  static std::timed_mutex mutex;
   if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
-  for (auto duration = 0 * turn_poll_interval; !mutex.try_lock(); duration += turn_poll_interval) {
-    // The runtime detects a deadlock only among workers that block.
-    if (duration > std::chrono::milliseconds(20)) return std::unique_lock(mutex);
-    std::this_thread::sleep_for(turn_poll_interval);
+  for (auto duration = 0us; !mutex.try_lock(); duration += turn_poll_interval) {
+    if (duration < 20ms) {
+      std::this_thread::sleep_for(turn_poll_interval);
+    } else if (mutex.try_lock_until(std::chrono::system_clock::now() + 200ms)) {
+      break;  // The runtime's deadlock detection sees that this worker waits for a lock, but not as the stalled one.
+    }
   }
   return {mutex, std::adopt_lock};
 }

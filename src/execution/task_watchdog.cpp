@@ -99,16 +99,15 @@ std::optional<std::uint64_t> find_task_position(const ActiveTask* thread) {
   return std::nullopt;
 }
 
-std::pair<std::uint64_t, std::uint64_t> find_task_position_range() {
+std::pair<std::uint64_t, std::uint64_t> find_task_position_range(std::uint64_t position) {
   const std::unique_lock lock = lock_registry_unless_forked();
-  std::optional<std::pair<std::uint64_t, std::uint64_t>> range;
+  std::pair range(position, position);
   for (const WatchedThread& thread : get_registry().threads) {
     if (load_atomically(thread.task->type) == nullptr) continue;
-    const std::uint64_t position = load_atomically(thread.task->position);
-    range = range ? std::pair(std::min(range->first, position), std::max(range->second, position))
-                  : std::pair(position, position);
+    const std::uint64_t other_position = load_atomically(thread.task->position);
+    range = {std::min(range.first, other_position), std::max(range.second, other_position)};
   }
-  return range.value_or(std::pair<std::uint64_t, std::uint64_t>());
+  return range;
 }
 
 std::vector<std::uint64_t> list_task_positions() {

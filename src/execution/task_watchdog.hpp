@@ -16,8 +16,8 @@ void register_task_thread();
 struct ActiveTask;
 /// The position of the task that the registered `thread` is running, or with null that of any thread. Thread-safe.
 std::optional<std::uint64_t> find_task_position(const ActiveTask* thread);
-/// The lowest and the highest position of the running tasks, or zeros. Thread-safe.
-std::pair<std::uint64_t, std::uint64_t> find_task_position_range();
+/// The lowest and the highest of `position` and the positions of the running tasks. Thread-safe.
+std::pair<std::uint64_t, std::uint64_t> find_task_position_range(std::uint64_t position);
 /// The positions of all running tasks.
 std::vector<std::uint64_t> list_task_positions();
 

@@ -19,7 +19,8 @@
 namespace reprise::files {
 
 inline constexpr const char* preload_library_name = "libreprise-files.so";
-/// "NAMESPACE-RANDOM": the server's abstract socket address, which starts with the inode of its mount namespace.
+/// "NAMESPACE-RANDOM/proc/PID/fd/N": the server's abstract socket address, which starts with the inode of its mount
+/// namespace. The optional path at its end leads to a second socket, for a process in another network namespace.
 inline constexpr const char* server_variable = "REPRISE_FILE_SERVER";
 /// Directories and files, separated by colons, on which every process acts directly.
 inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";

@@ -84,7 +84,7 @@ const void* get_thread() { return &active_task; }
 files::Caller describe_thread(const void* thread) {
   const auto position = find_task_position(static_cast<const ActiveTask*>(thread));
   if (!position) return {};
-  const auto [first_position, last_position] = find_task_position_range();
+  const auto [first_position, last_position] = find_task_position_range(*position);
   return {.scope = files::Scope::task,
           .position = *position,
           .oldest_task_position = detail::Frontend::finished_position,

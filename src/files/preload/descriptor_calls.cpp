@@ -303,6 +303,7 @@ REPRISE_ALIAS(lio_listio64, lio_listio);
 
 ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                unsigned flags) {
+  report_page_references(source);
   return transfer_range(
       source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size,
       [&] { return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags); });
@@ -333,6 +334,7 @@ ssize_t recvmsg(int socket, msghdr* message, int flags) {
 }
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
+  report_page_references(source);
   return transfer_range(source, destination, current_offset, size,
                         [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }

@@ -30,11 +30,26 @@ std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
 
 /// The system calls bypass the interceptors of sanitizers, and are no cancellation points.
-bool connect_to_server(int socket) {
+bool connect_to_address(int socket, const char* name, bool is_abstract) {
   sockaddr_un address{AF_UNIX, {}};
-  const char* address_end = stpcpy(&address.sun_path[1], std::strchr(server_assignment.data(), '=') + 1);
+  const char* address_end = stpcpy(&address.sun_path[is_abstract ? 1 : 0], name);
   return TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, address_end - reinterpret_cast<char*>(&address))) ==
          0;
+}
+
+bool connect_to_server(int socket) {
+  const char* name = std::strchr(server_assignment.data(), '=') + 1;
+  if (connect_to_address(socket, name, true)) return true;
+  const char* path = std::strchr(name, '/');
+  if (errno != ECONNREFUSED || path == nullptr) return false;
+  // On another machine, or after the server's end, the path may lead to another run's socket.
+  std::array<char, 64> target{};
+  syscall(SYS_readlinkat, AT_FDCWD, path, target.data(), target.size() - 1);
+  if (std::string_view(target.data()).find(std::string_view(name, path)) != std::string_view::npos &&
+      connect_to_address(socket, path, false))
+    return true;
+  errno = ECONNREFUSED;
+  return false;
 }
 
 bool is_connection_refused() {
@@ -57,8 +72,8 @@ bool is_part_of_run() {
   return true;
 }
 
-/// A container with a network namespace cannot reach the server. With "/" as the direct path, it may create the
-/// runtime.
+/// A container with a network namespace and a user or PID namespace cannot reach the server. With "/" as the direct
+/// path, it may create the runtime.
 bool can_serve_container() {
   const char* direct_paths = std::getenv(direct_paths_variable);
   return (direct_paths == nullptr || std::strcmp(direct_paths, "/") != 0) && !is_connection_refused();

@@ -1,6 +1,7 @@
 #include "files/preload/shared_files.hpp"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
@@ -30,6 +31,12 @@ bool replace_address(void* old_address, void* new_address, std::size_t entry_cou
   return false;
 }
 
+void send_read_mapping(int descriptor, std::uint64_t address, std::uint64_t end_offset, std::uint64_t token) {
+  ReceivedReply reply;
+  call_server({Operation::report_read_mapping, describe_caller(), {descriptor}, 0, address, end_offset, token}, "", "",
+              reply);
+}
+
 void report_protection(void* address, std::size_t length, int error) {
   ReceivedReply reply;
   call_server(
@@ -55,15 +62,16 @@ void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset
   if ((kind.is_from_task && (token == 0 || !is_in_task())) || getpid() != initial_pid ||
       !replace_address(nullptr, address, mapped_addresses.size()))
     return;
-  ReceivedReply reply;
-  call_server({Operation::report_read_mapping,
-               describe_caller(),
-               {descriptor},
-               0,
-               reinterpret_cast<std::uintptr_t>(address),
-               end_offset,
-               token},
-              "", "", reply);
+  send_read_mapping(descriptor, reinterpret_cast<std::uintptr_t>(address), end_offset, token);
+}
+
+void report_page_references(int descriptor) {
+  if (!is_in_task()) return;
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  struct stat status {};
+  // The number of the descriptor is the address of no mapping.
+  if (kind.is_known && !kind.is_from_task && syscall(SYS_fstat, descriptor, &status) == 0)
+    send_read_mapping(descriptor, descriptor, status.st_size, 0);
 }
 
 void report_library_file(int descriptor, int flags, const void* caller_address) {

@@ -22,13 +22,29 @@ constexpr int maintenance_interval_milliseconds = 1000;
 constexpr int fifo_interval_milliseconds = 50;
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
-std::string generate_address() {
+Descriptor create_listener() {
+  return Descriptor(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+}
+
+/// Binds `listener` to a file without a name, which a killed run cannot leave behind. Returns a descriptor of that
+/// file, or none if the machine has no directory for it.
+Descriptor listen_at_unnamed_file(const Descriptor& listener, const std::string& address_prefix) {
+  sockaddr_un address{AF_UNIX, {}};
+  fmt::format_to(address.sun_path, "/dev/shm/{}{}", hidden_name_prefix, address_prefix);
+  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) return {};
+  Descriptor file(open(address.sun_path, O_PATH | O_CLOEXEC));
+  unlink(address.sun_path);
+  check_system_call(listen(listener.get(), SOMAXCONN), "listen");
+  return file;
+}
+
+std::string generate_address_prefix() {
   std::random_device device;
   return fmt::format("{}-{:08x}{:08x}", read_file_id("/proc/self/ns/mnt").second, device(), device());
 }
 
 Descriptor listen_at(const std::string& name) {
-  Descriptor listener(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  Descriptor listener = create_listener();
   sockaddr_un address{AF_UNIX, {}};
   const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(&address.sun_path[1], name.size());
   check_system_call(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "cannot bind", name);
@@ -105,12 +121,16 @@ std::string extend_inherited_variable(const char* name, const std::string& value
 }  // namespace
 
 FileServer::FileServer(ViewOptions options)
-    : address_(generate_address()),
-      listener_(listen_at(address_)),
+    : address_(generate_address_prefix()),
+      file_listener_(create_listener()),
+      socket_file_(listen_at_unnamed_file(file_listener_, address_)),
       notifier_(eventfd(0, EFD_CLOEXEC)),
       counter_file_(create_memory_file(std::string(sizeof(Counters), '\0'))),
       counters_(map_counters(counter_file_), [](Counters* counters) { munmap(counters, sizeof(Counters)); }),
-      view_(std::move(options), *counters_) {}
+      view_(std::move(options), *counters_) {
+  if (socket_file_.get() >= 0) address_ += get_peer_descriptor_path(getpid(), socket_file_.get());
+  listener_ = listen_at(address_);
+}
 
 void FileServer::stop_serving() {
   if (!thread_.joinable()) return;
@@ -182,18 +202,21 @@ void FileServer::serve_requests() {
   std::vector<Descriptor> connections;  // A process may be suspended before it has sent its request.
   int timeout = -1;
   while (!is_stopping_) {
-    std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}};
+    std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0},
+                                {listener_.get(), POLLIN, 0},
+                                {socket_file_.get() >= 0 ? file_listener_.get() : -1, POLLIN, 0}};
     for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
     calls_.get_fifos().append_sources(sources);
     if (poll(sources.data(), sources.size(), timeout) < 0) continue;
     const std::scoped_lock lock(view_mutex_);
     for (std::size_t index = connections.size(); index-- != 0;) {
-      if (sources[index + 2].revents == 0) continue;
+      if (sources[index + 3].revents == 0) continue;
       serve_connection(connections[index]);
       connections.erase(connections.begin() + index);
     }
-    if (sources[1].revents != 0) {
-      Descriptor connection = accept_connection(listener_);
+    for (const std::size_t index : {1, 2}) {
+      if (sources[index].revents == 0) continue;
+      Descriptor connection = accept_connection(index == 1 ? listener_ : file_listener_);
       if (connection.get() >= 0) connections.push_back(std::move(connection));
     }
     if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);

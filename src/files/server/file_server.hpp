@@ -88,6 +88,8 @@ class FileServer {
   std::string get_absolute_path(const Request& request, std::size_t index);
 
   std::string address_;
+  Descriptor file_listener_;
+  Descriptor socket_file_;
   Descriptor listener_;
   Descriptor notifier_;
   Descriptor library_directory_;
