@@ -102,7 +102,7 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   if (failure.kind == Kind::output_conflict) history.are_outputs_synchronous = true;
   if (failure.kind == Kind::launch_conflict) history.are_launches_synchronous = true;
-  if (failure.kind == Kind::launch_stall) history.has_single_worker = true;
+  if (failure.kind == Kind::worker_conflict) history.has_single_worker = true;
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
   if (failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent && quorum.is_suspect_current) {
     ++history.link_failure_count;

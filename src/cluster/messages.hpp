@@ -86,7 +86,7 @@ struct RunHistory : RunIdentity {
   bool has_followers = false;             ///< The FollowerSchedule has started followers on the active nodes.
   bool are_outputs_synchronous = false;   ///< An epoch has ended with Failure::Kind::output_conflict.
   bool are_launches_synchronous = false;  ///< The same for Failure::Kind::launch_conflict.
-  bool has_single_worker = false;         ///< The same for Failure::Kind::launch_stall.
+  bool has_single_worker = false;         ///< The same for Failure::Kind::worker_conflict.
   /// The `first_epoch` of the command that went back to an earlier checkpoint, or 0. Printed lines are counted for each
   /// branch, because equal indices then have different lines.
   std::uint64_t output_branch = 0;
@@ -169,7 +169,7 @@ struct Failure {
     checkpoint_mismatch,
     output_conflict,  ///< No failure: the programs restart with synchronous outputs.
     launch_conflict,  ///< The same with synchronous launches.
-    launch_stall      ///< The same with one worker.
+    worker_conflict   ///< The same with one worker.
   };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;

@@ -129,7 +129,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        *mismatch};
   } else if (const auto* conflict = std::get_if<OutputConflict>(&message)) {
     const auto [kind, consequence] =
-        conflict->needs_single_worker ? std::pair(Failure::Kind::launch_stall, "each node has one worker")
+        conflict->needs_single_worker ? std::pair(Failure::Kind::worker_conflict, "each node has one worker")
         : conflict->needs_synchronous_launches
             ? std::pair(Failure::Kind::launch_conflict, "launches wait for their tasks")
             : std::pair(Failure::Kind::output_conflict, "launches wait for their output files");

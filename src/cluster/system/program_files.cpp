@@ -79,8 +79,8 @@ std::vector<std::string> ProgramFiles::get_variables() {
 
 void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
   server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
-    if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_launch_stall) {
-      add_message(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_launch_stall});
+    if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_worker_conflict) {
+      add_message(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_worker_conflict});
     } else if (failure.needs_restart) {
       add_message(LogText{failure.message});  // The signal causes a recovery.
     } else if (const auto message = storage::find_disk_failure(get_system_disk(), node_directory_)) {
@@ -109,7 +109,7 @@ void ProgramFiles::observe_config(const ProgramConfig& config) {
       {config.epoch, config.options.node_index == 0 && !config.is_follower, !record && !config.is_follower,
        record ? record->id.position : 0, config.is_changed_program_accepted, config.options.is_sequential,
        config.options.are_outputs_synchronous, config.options.is_sequential || config.options.are_launches_synchronous,
-       record ? record->id.origin_epoch : 0});
+       record ? record->id.origin_epoch : 0, config.options.is_sequential || config.options.worker_count == 1});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {

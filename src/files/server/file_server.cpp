@@ -31,7 +31,7 @@ Descriptor create_listener() {
 Descriptor listen_at_unnamed_file(const Descriptor& listener, const std::string& address_prefix) {
   sockaddr_un address{AF_UNIX, {}};
   fmt::format_to(address.sun_path, "/dev/shm/{}{}", hidden_name_prefix, address_prefix);
-  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) return {};
+  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) return Descriptor();
   Descriptor file(open(address.sun_path, O_PATH | O_CLOEXEC));
   unlink(address.sun_path);
   check_system_call(listen(listener.get(), SOMAXCONN), "listen");
@@ -276,7 +276,7 @@ void FileServer::serve_connection(const Descriptor& connection) {
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
                      dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
                      dynamic_cast<const RestartError*>(&error) != nullptr,
-                     dynamic_cast<const LaunchStallError*>(&error) != nullptr});
+                     dynamic_cast<const WorkerConflictError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
@@ -348,6 +348,14 @@ void FileServer::update_position(Caller& caller) {
 }
 
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
+  if (access.caller.scope == Scope::task && part == ContextPart::directory && access.pid == view_.issuing_pid) {
+    if (!view_.role.has_single_worker)
+      throw WorkerConflictError("a task changes the working directory, which the program and all other tasks share");
+    // The task would return to the directory of its launch, and take the program there.
+    if (!view_.role.are_launches_synchronous && contexts_.find_context(part, access) != nullptr)
+      throw LaunchConflictError(
+          "a task changes the working directory, as the program has since the launch of that task");
+  }
   if (access.caller.scope == Scope::task) return contexts_.add_task_change(part, access);
   contexts_.add_context({access.caller.position, read_directory_path(access.pid, AT_FDCWD), read_umask(access.pid)});
 }
@@ -399,7 +407,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_stalled_task:
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
     case Operation::report_stalled_launch:
-      throw LaunchStallError(request.paths[0] + " waits for a lock while its launch waits for it");
+      throw WorkerConflictError(request.paths[0] + " waits for a lock while its launch waits for it");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       view_.records.expect_records(read_records(), request.value, request.flags != 0);

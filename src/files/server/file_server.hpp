@@ -22,7 +22,7 @@ class FileServer {
     bool is_output_conflict = false;          ///< See OutputConflictError.
     bool is_launch_conflict = false;          ///< See LaunchConflictError.
     bool needs_restart = false;               ///< See RestartError.
-    bool is_launch_stall = false;             ///< See LaunchStallError.
+    bool is_worker_conflict = false;          ///< See WorkerConflictError.
   };
   /// Must end the program.
   using FailureHandler = std::function<void(const Failure& failure)>;

@@ -82,6 +82,7 @@ struct ViewRole {
   bool are_outputs_synchronous = false;   ///< A launch with an output returns when that is published.
   bool are_launches_synchronous = false;  ///< The issuing thread is in the launch of each running task.
   std::uint64_t start_epoch = 0;          ///< See CheckpointId::origin_epoch.
+  bool has_single_worker = false;         ///< Only the issuing thread runs tasks.
   /// When the agent configured the epoch, in the nanoseconds of file times.
   std::int64_t start_time = get_file_time();
 
@@ -107,8 +108,8 @@ struct LaunchConflictError : Error {
   using Error::Error;
 };
 
-/// The tasks of a synchronous launch wait for a lock, so they must run on the issuing thread, which may hold it.
-struct LaunchStallError : Error {
+/// A task uses the state of its process or thread in a way that is exact only with ViewRole::has_single_worker.
+struct WorkerConflictError : Error {
   using Error::Error;
 };
 
