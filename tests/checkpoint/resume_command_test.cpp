@@ -113,6 +113,8 @@ TEST_F(ResumeCommandTest, RunDirectoryOfVersion1Resumes) {
 
 TEST_F(ResumeCommandTest, LargeCheckpointsAddLittleMemory) {
   constexpr std::uint64_t max_added_bytes = 16'000'000;
+  // Under an uneven load, a migration would move up to 64 MB to one node, in the reference run too.
+  const Arguments placement{"--placement", "static"};
   // Each node has 64 MB of fields, in 20 large tiles or in 8,000 small ones.
   for (const auto& [tile_count, cell_count] : {std::pair("2", "400000"), std::pair("800", "1000")}) {
     SCOPED_TRACE(tile_count);
@@ -127,10 +129,11 @@ TEST_F(ResumeCommandTest, LargeCheckpointsAddLittleMemory) {
                             tile_count,
                             "--cells",
                             cell_count};
-    const RunResult reference = run_reprise({"--nodes", "2", "--workers", "1"}, program);
+    const RunResult reference = run_reprise(concatenate({"--nodes", "2", "--workers", "1"}, placement), program);
     const std::uint64_t reference_bytes = reference.report.at("peak_rss_bytes");
     for (const Arguments& options : {get_options(2), get_options(2, {"--resume"})}) {
-      const RunResult result = run_reprise(options, concatenate(program, {"--checkpoint-every", "4"}));
+      const RunResult result =
+          run_reprise(concatenate(options, placement), concatenate(program, {"--checkpoint-every", "4"}));
       EXPECT_EQ(result.parse_summary().at("checksum"), reference.parse_summary().at("checksum"));
       EXPECT_GT(get_acknowledged_position(), 0);
       EXPECT_LT(result.report.at("peak_rss_bytes"), reference_bytes + max_added_bytes);

@@ -1,7 +1,8 @@
 // standby_program DIRECTORY STEP_COUNT [MODE]: a program for recoveries from standbys. Each step reads its argument
 // from the open file DIRECTORY/input, and uses a temporary subset and field. The arguments of a process change when it
 // receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "slow-steps-after-loop", "thread",
-// "shared-mapping", "log-file", "slow-set-up-with-log" or "temporary-file".
+// "shared-mapping", "log-file", "slow-set-up-with-log" or "temporary-file". The name of the process is the count of
+// issued steps.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -67,7 +68,7 @@ int main(int argument_count, char** arguments) {
     runtime.destroy(temporary);
     runtime.destroy(subset);
     if (mode == "log-file" && step % 10 == 0) std::ofstream(directory / "log", std::ios::app) << step << '\n';
-    if (step == 100) prctl(PR_SET_NAME, "after-step-100");
+    prctl(PR_SET_NAME, std::to_string(step + 1).c_str());
     if (step % 10 == 0) std::printf("step %d sum %s\n", step, std::to_string(runtime.wait(sum)).c_str());
   }
   std::printf("checksum %s\n", std::to_string(runtime.compute_checksum()).c_str());

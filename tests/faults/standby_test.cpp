@@ -11,6 +11,11 @@ using namespace std::chrono_literals;
 
 constexpr const char* standby_program = REPRISE_BINARY_DIRECTORY "/test-bin/standby_program";
 constexpr int node_count = 3;
+constexpr std::uint64_t tasks_per_step = 9;
+
+std::uint64_t read_issued_step_count(pid_t pid) {
+  return std::strtoull(read_file("/proc/" + std::to_string(pid) + "/comm").c_str(), nullptr, 10);
+}
 
 MATCHER_P(HasRecoveryCount, count, "") {
   *result_listener << arg.dump(2);
@@ -73,6 +78,10 @@ class StandbyRun {
   /// No node may start the program again.
   void expect_promotion(int killed_node) {
     const std::vector<pid_t> followers = wait_for_followers();
+    // A demoted program can only take over from a checkpoint beyond the step in which it has stopped.
+    std::uint64_t step_count = 0;
+    for (const pid_t pid : followers) step_count = std::max(step_count, read_issued_step_count(pid) + 2);
+    wait_for([&](const Json& status) { return status.at("last_acknowledged_position") > step_count * tasks_per_step; });
     kill_program(killed_node);
     for (int node = 0; node < node_count; ++node) EXPECT_EQ(get_pid(node), followers[node]) << node;
   }
@@ -147,8 +156,6 @@ TEST(DemotedProgram, BecomesTheFollowerAndTakesOverAtTheNextFailure) {
     StandbyRun run("", {"--workers", worker_count, "--checkpoint-interval", "0.1", "--standby", "follower"});
     const std::array first_pids{run.get_pid(0), run.get_pid(2)};
     run.expect_promotion(1);
-    // The demoted programs had issued up to 10 steps beyond the last completed one.
-    run.wait_for_checkpoints();
     run.expect_promotion(1);
     EXPECT_THAT(first_pids, ::testing::ElementsAre(run.get_pid(0), run.get_pid(2)));
     EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
@@ -196,8 +203,7 @@ TEST(AutomaticFollower, IsStartedOnceTheFastForwardIsSlow) {
 TEST(AutomaticFollower, MovesOnOnceTheProgramNoLongerRegistersLoopState) {
   StandbyRun run("slow-steps-after-loop", frequent_checkpoints);
   const pid_t follower = run.wait_for_follower(1);
-  EXPECT_TRUE(
-      wait_until([&] { return read_file("/proc/" + std::to_string(follower) + "/comm") == "after-step-100\n"; }));
+  EXPECT_TRUE(wait_until([&] { return read_issued_step_count(follower) > 100; }));
   run.expect_promotion(1);
   EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
 }

@@ -79,14 +79,15 @@ class SeparateDisksTest : public FilesTest {
 };
 
 TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
-  run_shell("truncate -s 4M log; echo old >> log; cp log 0");  // Too large for a checkpoint.
+  run_shell("head -c 4M /dev/urandom > log; echo old >> log; cp log 0");  // Too large for a checkpoint.
   const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log"};
   expect_failure(run_and_lose_coordinator(actions), "the run has appended to log, which had 4194308 bytes");
-  EXPECT_EQ(run_shell("cat ?/log | tail -c +4194305; rm -r 0/run; cat log | tee 0/log 1/log > 2/log"), "old\n1\n");
+  EXPECT_EQ(run_shell("ls ?/log; (cat log; echo 1) | cmp - 0/log 2>&1"), "0/log\n");
+  run_shell("rm -r 0/run; cat log | tee 0/log 1/log > 2/log");
   start_machines(actions, {"--resume"});
   const CommandResult result = wait_for_machines();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("tail -q -c +4194305 $(ls -S ?/log)"), "old\n1\n2\nold\nold\n");
+  EXPECT_EQ(run_shell("cat $(ls -S ?/log) | cksum"), run_shell("(cat log; echo 1; echo 2; cat log log) | cksum"));
 }
 
 TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine) {
@@ -152,6 +153,12 @@ TEST_F(SeparateDisksTest, AnAppendDoesNotContinueTheFileOfAnotherJob) {
   const CommandResult result = run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_EQ(run_shell("cat $(ls -S [12]/log) ?/run/node-?/replaced-files/*/log"), "first\n1\nother\nother\n");
+}
+
+TEST_F(SeparateDisksTest, AnAppendDoesNotContinueALargeFileOfAnotherJob) {
+  run_shell("truncate -s 4M log 0/log; echo first >> 0/log; echo other >> log; cp log 1; cp log 2");
+  expect_failure(run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate}), "the run has appended to log");
+  EXPECT_EQ(run_shell("cmp log 1/log 2>&1; cmp log 2/log 2>&1"), "");
 }
 
 TEST_F(SeparateDisksTest, ACheckpointRestoresTheContentAndModeOfContinuedFiles) {
