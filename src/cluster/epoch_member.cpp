@@ -98,6 +98,7 @@ SilentTickCounts EpochMember::get_silent_tick_counts() const {
 }
 
 void EpochMember::save_state() {
+  if (node_.state.history.superseding_epoch < state_.history.superseding_epoch) node_.state.checkpoint.reset();
   keep_newer(node_.state.checkpoint, state_.checkpoint);
   node_.state.history = state_.history;
   state_version_ = node_.save_state();

@@ -164,6 +164,7 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.first_epoch = state.epoch;
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
+  history.superseding_epoch = state.history.superseding_epoch;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
   history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
@@ -261,6 +262,7 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     if (promise.state.last_epoch != quorum.last_epoch) {
       summary.task_position = 0;
       summary.failure.reset();
+      if (promise.state.last_epoch < quorum.history.superseding_epoch) summary.checkpoint.reset();
     }
     if (has_stale_line_count(promise.state, quorum.history, promises)) {
       summary.printed_line_count = 0;
@@ -357,7 +359,9 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   state.epoch = proposal.epoch;
   state.metadata_store = proposal.metadata_store;
   // Otherwise a newer record in etcd is not acknowledged, or comes from the time after a backup of these disks.
-  if (quorum.rollback_warning) state.checkpoint = proposal.stored_checkpoint;
+  if (quorum.rollback_warning && proposal.stored_checkpoint &&
+      proposal.stored_checkpoint->get_record().epoch >= quorum.history.superseding_epoch)
+    state.checkpoint = proposal.stored_checkpoint;
   keep_newer(state.checkpoint, quorum.summary.checkpoint);
   RunHistory& history = state.history = quorum.history;
   history.run_id = proposal.run_id;
@@ -379,6 +383,9 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   }
   if (!is_in_progress) history = create_first_history(config, proposal, state);
   history.node_count = config.nodes.size();
+  // Otherwise an absent node may hold an acknowledged record, and the files of this one may have been deleted.
+  if (!state.checkpoint || (!quorum.rollback_warning && state.checkpoint->get_record().epoch >= history.first_epoch))
+    history.superseding_epoch = state.epoch;
   const std::optional<Failure>& failure = quorum.summary.failure;
   if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
     return create_failure_outcome(0, *message);

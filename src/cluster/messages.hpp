@@ -91,6 +91,9 @@ struct RunHistory : RunIdentity {
   /// branch, because equal indices then have different lines.
   std::uint64_t output_branch = 0;
   std::uint64_t parent_branch_line_count = 0;  ///< Applies again if `output_branch` never commits a checkpoint.
+  /// The latest epoch whose checkpoint, or lack of one, supersedes the unacknowledged records of all earlier epochs.
+  /// Its tasks may have replaced the outputs of those.
+  std::uint64_t superseding_epoch = 0;
 };
 
 /// Names the keys of a run in the metadata store.

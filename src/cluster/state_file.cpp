@@ -48,7 +48,8 @@ void merge_extra_state(NodeState& state, NodeState other) {
     return;
   std::optional<Checkpoint> checkpoint = other.checkpoint;
   const bool is_other_run = state.history.run_id != other.history.run_id;
-  if (!is_other_run) keep_newer(checkpoint, state.checkpoint);
+  if (!is_other_run && other.last_epoch < state.history.superseding_epoch) checkpoint.reset();
+  if (!is_other_run && state.last_epoch >= other.history.superseding_epoch) keep_newer(checkpoint, state.checkpoint);
   state.promised_epoch = std::max(state.promised_epoch, other.promised_epoch);
   if (is_other_run || other.last_epoch > state.last_epoch) adopt_state(state, std::move(other));
   state.checkpoint = std::move(checkpoint);
