@@ -8,6 +8,7 @@
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/release_marker.hpp"
+#include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/run_directory.hpp"
@@ -136,6 +137,11 @@ std::optional<std::string> decode_line(const std::string& line) {
   return bytes;
 }
 
+HeartbeatSender& get_heartbeat_sender() {
+  static HeartbeatSender sender;
+  return sender;
+}
+
 class ProcessSource final : public CopySource {
  public:
   ProcessSource(std::vector<std::string> command, Duration timeout) : timeout_(timeout) {
@@ -146,10 +152,15 @@ class ProcessSource final : public CopySource {
     process_.emplace(std::move(options));
     channel_ = std::move(channel);
     reader_.emplace(channel_.get());
+    get_heartbeat_sender().add_channel(channel_.get());
   }
+  ~ProcessSource() override { get_heartbeat_sender().remove_channel(channel_.get()); }
 
   Reply call(const std::string& request) override {
+    // A long request takes several writes, between which no heartbeat may be sent.
+    get_heartbeat_sender().remove_channel(channel_.get());
     if (process_) write_all(channel_.get(), encode_line(request));
+    get_heartbeat_sender().add_channel(channel_.get());
     pollfd source{channel_.get(), POLLIN, 0};
     while (process_ && poll(&source, 1, timeout_ / std::chrono::milliseconds(1)) > 0 && reader_->fill_buffer()) {
       while (const auto line = reader_->take_line()) {
@@ -227,7 +238,16 @@ std::unique_ptr<CopySource> create_process_source(std::vector<std::string> comma
 
 int serve_standard_streams(const RunLocation& location) {
   LocalSource source(location);
-  LineReader reader(STDIN_FILENO);
+  auto [requests, request_writer] = create_pipe();
+  // The locks of an agent whose collector is lost would prevent a resume. The main thread may be blocked in a reply.
+  std::thread([writer = std::move(request_writer)] {
+    LineReader input_reader(STDIN_FILENO);
+    const auto forward_request = [&](const std::string& line) {
+      if (line != heartbeat_command) write_all(writer.get(), line);
+    };
+    if (!receive_lines(STDIN_FILENO, input_reader, forward_request)) std::_Exit(1);
+  }).detach();
+  LineReader reader(requests.get());
   while (const auto line = reader.read_line()) {
     write_all(STDOUT_FILENO, encode_line(encode_reply(source.call(decode_line(*line).value_or("")))));
   }

@@ -1,5 +1,6 @@
 #include "cli/heartbeat_sender.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <condition_variable>
@@ -25,6 +26,18 @@ void HeartbeatSender::send_heartbeats(const std::stop_token& stop_token) {
     for (const int channel : channels_)
       send(channel, heartbeat_command.data(), heartbeat_command.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   }
+}
+
+bool receive_lines(int input, LineReader& reader, const std::function<void(const std::string&)>& handle_line) {
+  pollfd source{input, POLLIN, 0};
+  // Silence is counted in steps, so that a pause of this host is not held against the sender.
+  for (std::chrono::seconds silence{0}; silence < launcher_timeout; ++silence) {
+    while (const auto line = reader.take_line()) handle_line(*line);
+    if (poll(&source, 1, 1000) <= 0) continue;
+    if (!reader.fill_buffer()) return true;
+    silence = {};
+  }
+  return false;
 }
 
 }  // namespace reprise::cli

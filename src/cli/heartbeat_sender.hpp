@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "supervision/line_stream.hpp"
+
 namespace reprise::cli {
 
 /// Sends `heartbeat_command` to remote agents, on a thread of its own, since the launcher blocks while the reader of
@@ -23,5 +25,9 @@ class HeartbeatSender {
   std::set<int> channels_;
   std::jthread thread_{std::bind_front(&HeartbeatSender::send_heartbeats, this)};
 };
+
+/// Passes each line of `reader`, which reads `input`, to `handle_line`. Returns true at the end of the stream, and
+/// false once it has been silent for `launcher_timeout`.
+bool receive_lines(int input, LineReader& reader, const std::function<void(const std::string&)>& handle_line);
 
 }  // namespace reprise::cli

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cli/heartbeat_sender.hpp"
 #include "cli/launcher.hpp"
 #include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
@@ -94,18 +95,11 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
 
 /// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.
 void handle_commands(int launcher_input, LineReader& reader, Descriptor /*agent_input*/, Descriptor acknowledgements) {
-  pollfd source{launcher_input, POLLIN, 0};
-  // Silence is counted in steps, so that a pause of this host is not held against the launcher.
-  for (std::chrono::seconds silence{0}; silence < launcher_timeout; ++silence) {
-    while (const auto line = reader.take_line()) {
-      if (*line == heartbeat_command) echo_heartbeat();
-      if (*line == stop_command) kill(getpid(), SIGTERM);
-      if (*line == output_acknowledgement) write_all(acknowledgements.get(), *line);
-    }
-    if (poll(&source, 1, 1000) <= 0) continue;
-    if (!reader.fill_buffer()) return;
-    silence = {};
-  }
+  receive_lines(launcher_input, reader, [&](const std::string& line) {
+    if (line == heartbeat_command) echo_heartbeat();
+    if (line == stop_command) kill(getpid(), SIGTERM);
+    if (line == output_acknowledgement) write_all(acknowledgements.get(), line);
+  });
 }
 
 }  // namespace
