@@ -14,7 +14,7 @@
 #include "cli/remote_protocol.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/child_process.hpp"
-#include "files/server/version_journal.hpp"
+#include "files/server/output_creations.hpp"
 #include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
@@ -99,6 +99,34 @@ void check_shared_checkpoints(const RunOptions& options) {
       !exists(Path(options.checkpoint_directory) / lock_file_name) &&
       list_shared_files(options.checkpoint_directory).empty())
     throw std::invalid_argument("cannot resume: " + options.checkpoint_directory + " holds no acknowledged checkpoint");
+}
+
+/// Throws if the outputs are a copy from before the checkpoint that `options` select. `states` are the nodes'.
+void check_output_directories(const RunOptions& options, std::vector<storage::StoredState> states) {
+  if (options.is_changed_program_accepted) return;
+  const Path working_directory = fs::current_path();
+  const Path directory = options.checkpoint_directory.empty() ? options.run_directory : options.checkpoint_directory;
+  std::optional<std::string> path;
+  try {
+    if (!options.checkpoint_directory.empty())
+      states.push_back(storage::read_shared_state(get_system_disk(), directory));
+    const storage::StoredState state = storage::select_stored_state(states);
+    const std::optional<CommitRecord> record = decode_commit_record(state.record);
+    if (!record) return;
+    const CheckpointId id = list_checkpoints(*record).at(find_checkpoint(*record, options.resume_name));
+    const files::VersionJournal journal(directory / files::journal_directory_name, state.run.run_id, working_directory,
+                                        {});
+    path = files::find_omitted_output(journal, working_directory, {id.position, id.origin_epoch});
+  } catch (const std::runtime_error&) {  // The agents see all disks, and report a conflict or an unknown name.
+  }
+  if (!path) return;
+  throw std::invalid_argument(
+      fmt::format("cannot resume: the checkpoint includes the output {}, but its directory is a copy from before that "
+                  "was written, as "
+                  "in a backup of a running case. Restore the later outputs, pass --resume-from with an earlier "
+                  "checkpoint, or pass "
+                  "--accept-changed-program to continue without them",
+                  *path));
 }
 
 Path create_default_directory() {
@@ -271,7 +299,8 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
     for (const char* name : {"status.json", "printed-lines"}) remove(run_directory / name);
   }
   // Throws if the record may be unreadable.
-  if (options.is_resume) storage::read_stored_states(get_system_disk(), run_directory, ids);
+  if (options.is_resume)
+    check_output_directories(options, storage::read_stored_states(get_system_disk(), run_directory, ids));
   separate_hard_links(run_directory);
   for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {
     const Path directory = get_node_directory(run_directory, id);

@@ -348,13 +348,16 @@ void VersionJournal::check_start_epoch() {
       start_checkpoint_.epoch, (directory_ / entries_name).string(), writer_epoch_));
 }
 
-std::uint64_t VersionJournal::read_last_epoch() const {
+Path VersionJournal::find_directory() const {
   std::error_code error;
   const Path link = get_link_path(home_directory_, working_directory_);
-  const bool is_in_working_directory = is_directory(symlink_status(link, error));
+  return is_directory(symlink_status(link, error)) ? link : home_directory_;
+}
+
+std::uint64_t VersionJournal::read_last_epoch() const {
   std::uint64_t offset = 0;
   std::uint64_t epoch = 0;
-  read_entries((is_in_working_directory ? link : home_directory_) / entries_name, offset,
+  read_entries(find_directory() / entries_name, offset,
                [&](const nlohmann::json& entry) { epoch = std::max<std::uint64_t>(epoch, entry.at(1)); });
   return epoch;
 }

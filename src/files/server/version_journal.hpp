@@ -103,8 +103,10 @@ class VersionJournal {
   /// See CheckpointOutputs.
   Path get_output_directory() {
     open_directory();
-    return directory_ / "outputs";
+    return directory_ / output_directory_name;
   }
+  /// The same, without creating any file.
+  [[nodiscard]] Path find_output_directory() const { return find_directory() / output_directory_name; }
   /// Whether a writer with another journal may have changed the real file `path`. See mark_directory().
   bool is_changed_by_other_writer(const std::string& path);
 
@@ -141,6 +143,9 @@ class VersionJournal {
   void add_unsynced_path(const Path& path) { unsynced_paths_.insert(path); }
 
  private:
+  static constexpr const char* output_directory_name = "outputs";
+
+  [[nodiscard]] Path find_directory() const;
   void open_directory();
   void apply_entry(const nlohmann::json& entry);
   void insert_version(KeptVersion version);
