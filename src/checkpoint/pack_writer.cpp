@@ -43,7 +43,8 @@ void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
                                          const std::function<bool()>& can_give_up) {
   store_.retry_until_success("saving data", [&] {
     Reply reply = attempt();
-    if (!reply.is_success && !should_wait_ && can_give_up()) is_degraded_ = reply.is_success = true;
+    if (!reply.is_success && !should_wait_ && can_give_up() && !store_.update_required_copy_count())
+      is_degraded_ = reply.is_success = true;
     return reply;
   });
 }

@@ -84,6 +84,13 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   return peers_;
 }
 
+bool ReplicatedStore::update_required_copy_count() {
+  const std::size_t previous_count = required_copy_count_;
+  are_peers_current_ = false;
+  get_peers();
+  return required_copy_count_ < previous_count;
+}
+
 // The failure of a member ends the epoch, and this process with it. A spare leaves without a new epoch.
 bool ReplicatedStore::is_live(NodeId id) const {
   if (std::ranges::count(options_.members, id, &StoragePeer::id) != 0) return true;

@@ -46,6 +46,8 @@ class ReplicatedStore {
     return channel_.call_all(servers, {.operation = operation, .epoch = options_.epoch}, data);
   }
   [[nodiscard]] std::size_t get_required_copy_count() const { return required_copy_count_; }
+  /// Reads the list of nodes again. Returns whether fewer copies are required now, because a spare has left.
+  bool update_required_copy_count();
 
   /// Passes the content of each of `blocks` to `consume`, in order. `before_attempt` may throw to stop retrying.
   void read_blocks(const PackTable& packs, std::span<const Block> blocks,
