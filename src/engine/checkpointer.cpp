@@ -123,16 +123,18 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
   request.contribute = [this, entry = create_statistics_entry(stream_.layout.node_index, stream_.get_statistics())] {
     return entry + identity_exchange_.take_new_entries();
   };
-  request.finish = [this, metadata](const std::string& entries) {
-    metadata->future_values +=
-        merge_statistics_entries(identity_exchange_.merge_entries(entries), metadata->measurements.statistics);
+  request.finish = [this, metadata](std::string entries) {
+    // The values may be large, so each step takes over the same buffer.
+    entries = identity_exchange_.merge_entries(std::move(entries));
+    entries = merge_statistics_entries(std::move(entries), metadata->measurements.statistics);
+    metadata->future_values = std::move(entries += metadata->future_values);
     if (stream_.context.identity) metadata->components = stream_.context.identity->get_known_components();
     metadata->input_records = files::get_input_records();
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {
     stream_.confirm_outputs(position);
-    service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
+    service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(std::move(*metadata)) : std::string());
   };
   engine_.start_collective(std::move(request));
 }

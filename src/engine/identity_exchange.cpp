@@ -41,19 +41,18 @@ std::string IdentityExchange::take_new_entries() {
   return entries;
 }
 
-std::string IdentityExchange::merge_entries(std::string_view entries) {
-  std::string other_entries;
+std::string IdentityExchange::merge_entries(std::string entries) {
+  if (identity_ == nullptr) return entries;
   std::set<std::string_view> input_records;
   for (const ValueEntry& entry : parse_entries(entries)) {
-    if (entry.key < first_entry_key || identity_ == nullptr) {
-      append_entry(other_entries, entry.key, entry.value);
-    } else if (entry.key >= first_input_key) {
+    if (entry.key >= first_input_key) {
       if (input_records.insert(entry.value).second) files::merge_input_records(entry.value);
-    } else {
+    } else if (entry.key >= first_entry_key) {
       identity_->add_components_of_node(decode_components(entry.value), entry.key - first_entry_key);
     }
   }
-  return other_entries;
+  erase_entries(entries, [](const ValueEntry& entry) { return entry.key >= first_entry_key; });
+  return entries;
 }
 
 void IdentityExchange::report_if_verified() {

@@ -17,7 +17,7 @@ class IdentityExchange {
   /// Their keys follow all stream positions.
   std::string take_new_entries();
   /// Adds the components among `entries`, and returns the other entries. Throws Error if nodes differ.
-  std::string merge_entries(std::string_view entries);
+  std::string merge_entries(std::string entries);
 
  private:
   void report_if_verified();

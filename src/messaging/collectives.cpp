@@ -14,6 +14,13 @@ constexpr std::uint64_t max_critical_distance = 4;
 /// From this size on, saving a copy of a value matters more than saving an allocation.
 constexpr std::size_t min_large_value_bytes = std::size_t{1} << 20;
 
+/// Growth would hold two copies of the values. The further eighth is for the headers and the rest of the metadata.
+void reserve_entries(std::string& entries, const Collectives::Request& request) {
+  std::size_t size = entries.size();
+  for (const auto& [key, future] : request.futures) size += future->value.size();
+  entries.reserve(size + size / 8);
+}
+
 }  // namespace
 
 Collectives::Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution)
@@ -106,6 +113,7 @@ void Collectives::complete_input(Table::iterator collective) {
   if (--state.pending_count != 0) return;
   const Request& request = state.request;
   if (request.contribute) merge_part(state, request.contribute());
+  if (request.purpose == Purpose::checkpoint) reserve_entries(state.total, request);
   std::string local_entries;
   for (const auto& [key, future] : request.futures)
     future->append_entries(request.is_finished_locally ? local_entries : state.total, key);

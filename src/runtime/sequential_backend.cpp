@@ -245,7 +245,7 @@ class SequentialBackend final : public Backend {
     stream_.confirm_outputs(position);
     files::merge_input_records(files::take_new_input_records());
     metadata.input_records = files::get_input_records();
-    service.finish_checkpoint(encode_metadata(metadata));
+    service.finish_checkpoint(encode_metadata(std::move(metadata)));
     checkpoint_position_ = position;
     if (!is_final(kind)) stream_.resume_program_timer();
   }

@@ -43,25 +43,26 @@ constexpr std::size_t max_inline_bytes = std::size_t{16} << 20;
 /// Places the program's large values after the document, since a MessagePack binary holds under 4 GiB.
 class MetadataWriter {
  public:
-  /// `bytes` must outlive the call of finish().
-  nlohmann::json encode_value(const std::string& bytes) {
+  /// The appendix takes over the buffer of the first large value.
+  nlohmann::json encode_value(std::string bytes) {
     if (bytes.size() <= max_inline_bytes) return to_binary(bytes);
-    values_.emplace_back(bytes);
-    return {std::exchange(appendix_size_, appendix_size_ + bytes.size()), bytes.size()};
+    nlohmann::json range{appendix_.size(), bytes.size()};
+    if (appendix_.empty()) {
+      appendix_ = std::move(bytes);
+    } else {
+      appendix_ += bytes;
+    }
+    return range;
   }
-  [[nodiscard]] std::string finish(const nlohmann::json& document) const {
+  [[nodiscard]] std::string finish(const nlohmann::json& document) {
     std::string encoded = encode_message_pack(document);
-    if (values_.empty()) return encoded;
-    std::string bytes(1, appendix_marker);
-    bytes.reserve(1 + sizeof(std::uint64_t) + encoded.size() + appendix_size_);
-    bytes.append(view_bytes(std::uint64_t{encoded.size()})).append(encoded);
-    for (const std::string_view value : values_) bytes += value;
-    return bytes;
+    if (appendix_.empty()) return encoded;
+    const std::string header = appendix_marker + std::string(view_bytes(std::uint64_t{encoded.size()}));
+    return std::move(appendix_.insert(0, header + encoded));
   }
 
  private:
-  std::vector<std::string_view> values_;
-  std::uint64_t appendix_size_ = 0;
+  std::string appendix_;
 };
 
 std::string_view get_range(std::string_view bytes, std::uint64_t offset, std::uint64_t size) {
@@ -118,14 +119,14 @@ std::vector<files::PathDeclaration> decode_declarations(const nlohmann::json& it
 
 }  // namespace
 
-std::string encode_metadata(const CheckpointMetadata& metadata) {
+std::string encode_metadata(CheckpointMetadata metadata) {
   MetadataWriter writer;
   nlohmann::json document{{"version", format_version},
                           {"stream", metadata.stream},
-                          {"future_values", writer.encode_value(metadata.future_values)},
+                          {"future_values", writer.encode_value(std::move(metadata.future_values))},
                           {"invocation_id", metadata.invocation_id},
                           {"components", metadata.components},
-                          {"initial_loop_values", writer.encode_value(metadata.initial_loop_values)},
+                          {"initial_loop_values", writer.encode_value(std::move(metadata.initial_loop_values))},
                           {"launch_samples", metadata.launch_samples},
                           {"fields", metadata.fields},
                           {"digest_before_request", metadata.digest_before_request}};
@@ -134,10 +135,10 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
   if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
   if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
     document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
-  if (const auto& loop = metadata.loop) {
+  if (auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
-                        {"bytes", writer.encode_value(loop->bytes)},
+                        {"bytes", writer.encode_value(std::move(loop->bytes))},
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
     if (loop->float_environment) document["loop"]["float_environment"] = *loop->float_environment;

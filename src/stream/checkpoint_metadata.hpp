@@ -93,7 +93,7 @@ struct CheckpointMetadata {
   BaseDirectoryPaths base_directory{};
 };
 
-std::string encode_metadata(const CheckpointMetadata& metadata);
+std::string encode_metadata(CheckpointMetadata metadata);
 CheckpointMetadata decode_metadata(const std::string& bytes);
 
 }  // namespace reprise

@@ -79,6 +79,18 @@ ValueEntry take_entry(std::string_view& entries) {
   return {key, std::exchange(entries, entries.substr(size)).substr(0, size)};
 }
 
+void erase_entries(std::string& entries, const std::function<bool(const ValueEntry&)>& should_erase) {
+  std::size_t kept_size = 0;
+  for (std::string_view remainder = entries; !remainder.empty();) {
+    const char* begin = remainder.data();
+    if (should_erase(take_entry(remainder))) continue;
+    const std::size_t size = remainder.data() - begin;
+    std::string::traits_type::move(&entries[kept_size], begin, size);
+    kept_size += size;
+  }
+  entries.resize(kept_size);
+}
+
 std::vector<ValueEntry> parse_entries(std::string_view entries) {
   std::vector<ValueEntry> parsed;
   parsed.reserve(std::min<std::size_t>(entries.size() / sizeof(EntryHeader), 32));

@@ -89,6 +89,8 @@ struct ValueEntry {
 void append_entry(std::string& entries, std::uint64_t key, std::string_view value);
 /// Removes the first entry of `entries`, and returns it.
 ValueEntry take_entry(std::string_view& entries);
+/// Removes the entries for which `should_erase` returns true, without a copy of the others.
+void erase_entries(std::string& entries, const std::function<bool(const ValueEntry&)>& should_erase);
 /// Returns the entries in ascending key order.
 std::vector<ValueEntry> parse_entries(std::string_view entries);
 

@@ -21,20 +21,17 @@ std::string create_statistics_entry(std::uint32_t node_index, const Statistics& 
   return entry;
 }
 
-std::string merge_statistics_entries(std::string_view entries, Statistics& total) {
-  std::string other_entries;
-  for (const ValueEntry& entry : parse_entries(entries)) {
-    if (entry.key >> 32 != statistics_key_prefix) {
-      append_entry(other_entries, entry.key, entry.value);
-      continue;
-    }
+std::string merge_statistics_entries(std::string entries, Statistics& total) {
+  erase_entries(entries, [&](const ValueEntry& entry) {
+    if (entry.key >> 32 != statistics_key_prefix) return false;
     const auto part = parse_payload<Statistics>(entry.value);
     total.tasks_issued += part.tasks_issued;
     total.tasks_analyzed += part.tasks_analyzed;
     total.tasks_replayed += part.tasks_replayed;
     total.mismatch_count += part.mismatch_count;
-  }
-  return other_entries;
+    return true;
+  });
+  return entries;
 }
 
 void TimeMarks::save_marks(SavedMeasurements& saved) const {

@@ -32,7 +32,7 @@ struct SavedMeasurements {
 /// The entry (see append_entry) that a node other than node 0 contributes to a checkpoint.
 std::string create_statistics_entry(std::uint32_t node_index, const Statistics& statistics);
 /// Adds the results of create_statistics_entry() among `entries` to `total`, and returns the other entries.
-std::string merge_statistics_entries(std::string_view entries, Statistics& total);
+std::string merge_statistics_entries(std::string entries, Statistics& total);
 
 /// The calls of Runtime::mark_time that the program has not collected. Lists of times are arrays of seconds as
 /// `double`.
