@@ -26,8 +26,7 @@ The cases, and `AFailedWriteToAPrivateCopyStopsTheRun`.
 
 ## Cost
 
-The run stops, and can be resumed, although only one node's disk is full. The stop is the one that the manual states for
-a node directory without space.
+A run on one machine stops, and can be resumed. On several, [the node is replaced](bug-traces-full-disk-ends-wrapped-recovery.md).
 
 ## Rejected and left open
 

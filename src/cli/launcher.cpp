@@ -67,19 +67,21 @@ class Launcher {
 
   void run() {
     for (NodeId id = 0; id < slots_.size(); ++id) start_agent(id);
-    std::optional<Duration> exit_time;
+    Duration exit_time = Duration::max();
     const auto is_active = [](const AgentSlot& slot) { return slot.process || slot.restart_time; };
     while (!is_aborted_ && std::ranges::any_of(slots_, is_active)) {
       const bool has_events = handle_events();
       if (recorder_.has_output_failed()) abort_run(1, "");
-      if (recorder_.get_outcome() && (!exit_time || has_events)) exit_time = get_time() + exit_timeout;
-      if (exit_time && get_time() >= *exit_time) break;
+      if (!recorder_.get_outcome()) exit_time = Duration::max();
+      if (recorder_.get_outcome() && (exit_time == Duration::max() || has_events))
+        exit_time = get_time() + exit_timeout;
+      if (get_time() >= exit_time) break;
       for (NodeId id = 0; id < slots_.size(); ++id) {
         auto& restart_time = slots_[id].restart_time;
         // A suspended agent may return and rejoin, so it is replaced only if the run cannot continue without it.
         const auto& process = slots_[id].process;
         if (recorder_.is_waiting_for_nodes() && process && process->is_suspended()) process->send_signal(SIGKILL);
-        if (exit_time || is_terminating_) restart_time.reset();
+        if (recorder_.get_outcome() || is_terminating_) restart_time.reset();
         if (restart_time && get_time() >= *restart_time) start_agent(id);
       }
     }

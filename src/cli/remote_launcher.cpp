@@ -67,7 +67,7 @@ class RemoteLauncher {
 
   void run() {
     Duration notice_time = get_time() + setup_notice_delay;
-    std::optional<Duration> exit_time;
+    Duration exit_time = Duration::max();
     Duration event_time = get_time();
     while (!is_aborted_) {
       const bool is_ending = is_terminating_ || recorder_.get_outcome();
@@ -82,8 +82,10 @@ class RemoteLauncher {
         notice_time = Duration::max();
       }
       if (recorder_.has_output_failed()) abort_run(1, "");
-      if (recorder_.get_outcome() && (!exit_time || has_events)) exit_time = get_time() + exit_timeout;
-      if (exit_time && get_time() >= *exit_time) break;
+      if (!recorder_.get_outcome()) exit_time = Duration::max();
+      if (recorder_.get_outcome() && (exit_time == Duration::max() || has_events))
+        exit_time = get_time() + exit_timeout;
+      if (get_time() >= exit_time) break;
       // Agents without a quorum exit without an outcome, and srun does not notice that the others are cut off.
       if (has_events || !is_terminating_) event_time = get_time();
       if (get_time() - event_time >= get_stop_timeout()) break;

@@ -92,6 +92,8 @@ void RunRecorder::handle(const cluster::Progress& progress) {
 
 void RunRecorder::handle(const cluster::RunStatus& status) {
   const std::uint64_t position = std::max(status.last_acknowledged_position, status_.last_acknowledged_position);
+  // The other nodes have missed the outcome of a coordinator that was cut off, and write the files again.
+  if (outcome_ && outcome_->epoch != 0 && status.epoch > outcome_->epoch) outcome_.reset();
   if (status.epoch >= status_.epoch && !outcome_) status_ = status;
   // A running epoch may have resumed from an older checkpoint.
   if (status_.state != "running") status_.last_acknowledged_position = position;

@@ -17,7 +17,7 @@ class RunRecorder {
 
   /// Returns whether `event` is OutputLines and is now printed.
   bool record(const cluster::Event& event);
-  /// The first outcome that was recorded.
+  /// The first outcome that was recorded, unless a later epoch has started.
   [[nodiscard]] const std::optional<cluster::Outcome>& get_outcome() const { return outcome_; }
   /// Writes the last lines and the report. Returns the exit status: the outcome's, or 1 if a result could not be
   /// written.

@@ -156,7 +156,10 @@ class Agent {
     check_termination();
     const auto* search = std::get_if<EpochSearch>(&state_);
     if (search == nullptr) return;
-    if (config_.has_launcher) is_done_ |= search->has_missed_outcome();
+    if ((config_.has_launcher || node_.host.is_termination_requested()) && search->has_missed_outcome()) {
+      if (!config_.has_launcher) exit_message_ = missed_outcome_message;
+      is_done_ = true;
+    }
     if (const auto message = search->find_late_start()) {
       exit_message_ = *message;
       is_done_ = true;

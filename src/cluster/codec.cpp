@@ -19,11 +19,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 // The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
                                                 acknowledged_task_count, recoveries, crash_count, kill_count,
-                                                link_failure_count, excluded_nodes, last_cut, first_epoch,
-                                                is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
-                                                end_exit_status, peak_rss_bytes, has_followers, are_outputs_synchronous,
-                                                are_launches_synchronous, has_single_worker, output_branch,
-                                                parent_branch_line_count, superseding_epoch)
+                                                link_failure_count, full_disk_count, excluded_nodes, last_cut,
+                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
+                                                end_epoch, end_exit_status, peak_rss_bytes, has_followers,
+                                                are_outputs_synchronous, are_launches_synchronous, has_single_worker,
+                                                output_branch, parent_branch_line_count, superseding_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,

@@ -160,12 +160,15 @@ void Coordinator::hand_over() {
 void Coordinator::check_end(const SubtreeState& total) {
   const SubtreeProgress& progress = total.progress;
   std::optional<Outcome> outcome = program_.get_error();
-  // The same error usually reaches rank 0, whose output explains it.
-  if (!outcome && relayed_error_ && !program_.is_script_finishing() &&
+  const bool is_runtime_missing = progress.has_runtime && progress.has_exit_without_runtime;
+  // The same error usually reaches rank 0, whose output and files are the only ones that count.
+  const bool awaits_program =
+      !program_.has_exited() && !progress.needs_abort && !is_runtime_missing && !state_.is_stopping;
+  if (!outcome && relayed_error_ && !awaits_program && !program_.is_script_finishing() &&
       node_.get_time() - relayed_error_->second > node_.config.failure_timeout / 4) {
     outcome = relayed_error_->first;
   }
-  if (!outcome && !relayed_error_ && progress.has_runtime && progress.has_exit_without_runtime) {
+  if (!outcome && !relayed_error_ && is_runtime_missing) {
     outcome = Outcome{state_.epoch, 1, false, "the program created a Runtime on some nodes but not on others", {}, {}};
   }
   // Without a Runtime and during a fast-forward, a checkpoint would save nothing.

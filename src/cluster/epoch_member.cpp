@@ -24,6 +24,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.has_runtime |= other.has_runtime;
   progress.has_exit_without_runtime |= other.has_exit_without_runtime;
   progress.has_stopped |= other.has_stopped;
+  progress.needs_abort |= other.needs_abort;
   progress.terminating_count += other.terminating_count;
   std::ranges::copy(other.failed_metadata_store_members, std::back_inserter(progress.failed_metadata_store_members));
   if (progress.storage_status.empty()) progress.storage_status = other.storage_status;

@@ -16,6 +16,7 @@ namespace {
 // Limits on failures between which the resumed position does not advance.
 constexpr std::uint32_t max_crash_count = 3;
 constexpr std::uint32_t max_kill_count = 25;
+constexpr std::uint32_t max_full_disk_count = 5;
 constexpr std::uint32_t link_failures_before_exclusion = 2;
 
 constexpr Duration default_startup_timeout = std::chrono::seconds(30);
@@ -111,8 +112,13 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
     } else if (history.link_failure_count >= link_failures_before_exclusion) {
       history.excluded_nodes.push_back(failure.suspect);
     }
-    const std::set distinct_nodes(history.excluded_nodes.begin(), history.excluded_nodes.end());
-    history.excluded_nodes.assign(distinct_nodes.begin(), distinct_nodes.end());
+  }
+  if (failure.kind == Kind::disk_full) history.excluded_nodes.push_back(failure.suspect);
+  const std::set distinct_nodes(history.excluded_nodes.begin(), history.excluded_nodes.end());
+  history.excluded_nodes.assign(distinct_nodes.begin(), distinct_nodes.end());
+  if (failure.kind == Kind::disk_full && ++history.full_disk_count >= max_full_disk_count) {
+    return fmt::format("a disk was full {} times without reaching a new checkpoint: {}", history.full_disk_count,
+                       failure.message);
   }
   if (failure.kind == Kind::program_crashed && ++history.crash_count >= max_crash_count) {
     return fmt::format("the program crashed {} times without reaching a new checkpoint: {}", history.crash_count,
@@ -188,7 +194,7 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
   recovery.election_time = proposal.election_time;
   recovery.cause = history.first_epoch != state.epoch ? "the agents were restarted" : "--resume";
   if (!history.recoveries.empty() && history.recoveries.back().resumed_position != recovery.resumed_position) {
-    history.crash_count = history.kill_count = history.link_failure_count = 0;
+    history.crash_count = history.kill_count = history.link_failure_count = history.full_disk_count = 0;
   }
   if (failure) {
     if (auto message = count_failure(*failure, quorum, history)) return message;

@@ -291,15 +291,9 @@ std::optional<EpochPlan> EpochSearch::advance_election() {
     election_.emplace(node_, Probe{failed_epoch, true, state.command_end}, expected_nodes_, start_time_);
   }
   if (!election_) return std::nullopt;
-  if (!config_.has_launcher && has_missed_outcome()) {
-    return Outcome{state.last_epoch,
-                   stopped_exit_status,
-                   true,
-                   "stopped, because the other nodes have exited while this one could not reach them; if the run "
-                   "has not finished, pass --resume to continue",
-                   {},
-                   {}};
-  }
+  // An Outcome also reaches the other survivors, to which a SIGTERM of this node does not apply.
+  if (!config_.has_launcher && (is_end_recorded_ || !node_.host.is_termination_requested()) && has_missed_outcome())
+    return Outcome{state.last_epoch, stopped_exit_status, true, missed_outcome_message, {}, {}};
   auto plan = election_->process_events();
   if (!plan && election_->is_lost()) {
     election_.reset();

@@ -5,6 +5,10 @@
 
 namespace reprise::cluster {
 
+inline constexpr const char* missed_outcome_message =
+    "stopped, because the other nodes have exited while this one could not reach them; if the run has not finished, "
+    "pass --resume to continue";
+
 /// What an agent knows of the epoch that it has left.
 struct EpochEnd {
   Failure failure;

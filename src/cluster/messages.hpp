@@ -73,7 +73,9 @@ struct RunHistory : RunIdentity {
   std::uint32_t crash_count = 0;
   std::uint32_t kill_count = 0;
   std::uint32_t link_failure_count = 0;
-  std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some active node. They serve as spares only.
+  std::uint32_t full_disk_count = 0;
+  /// Alive, but unreachable from some active node or without disk space. They serve as spares only.
+  std::vector<NodeId> excluded_nodes;
   /// The reporter and the suspect of the latest silent link, if that has excluded the suspect.
   std::optional<std::pair<NodeId, NodeId>> last_cut;
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
@@ -172,7 +174,8 @@ struct Failure {
     checkpoint_mismatch,
     output_conflict,  ///< No failure: the programs restart with synchronous outputs.
     launch_conflict,  ///< The same with synchronous launches.
-    worker_conflict   ///< The same with one worker.
+    worker_conflict,  ///< The same with one worker.
+    disk_full         ///< The suspect cannot run the program, and serves as a spare.
   };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
@@ -335,6 +338,7 @@ struct SubtreeProgress {
   bool has_runtime = false;  ///< Some program has created its Runtime.
   bool has_exit_without_runtime = false;
   bool has_stopped = false;
+  bool needs_abort = false;  ///< See ProgramMonitor::needs_abort().
   bool is_all_standing_by = false;
   StandbyState standby_state = StandbyState::starting;  ///< Of a spare.
   std::uint32_t terminating_count = 0;                  ///< Agents that have received SIGTERM.

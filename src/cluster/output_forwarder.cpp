@@ -62,8 +62,10 @@ void OutputForwarder::print_lines(bool is_urgent) {
     for (const auto& [id, child] : member_.get_children())
       confirmed_time = std::min(confirmed_time, child.subtree.heartbeat_time);
   }
+  // Silent spares are no longer children, and may have formed a new epoch.
+  const bool has_quorum = node_.config.has_launcher || member_.has_quorum(&SubtreeProgress::saved_sequence, 0);
   // While the reader is behind, lines stay in `tracker_`, which bounds their bytes and batches them.
-  if (now - confirmed_time < std::min(node_.config.failure_timeout / 2, node_.timeout.get_duration()) &&
+  if (has_quorum && now - confirmed_time < std::min(node_.config.failure_timeout / 2, node_.timeout.get_duration()) &&
       node_.host.get_pending_event_count() < 2)
     emit_lines(tracker_.take_lines(confirmed_time));
   if (node_.config.has_launcher) return;

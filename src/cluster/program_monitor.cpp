@@ -12,6 +12,8 @@ namespace {
 /// The recovery waits for a demoted program, which must first finish its running tasks.
 constexpr Duration min_demotion_timeout = std::chrono::milliseconds(500);
 constexpr Duration max_demotion_timeout = std::chrono::seconds(2);
+/// After a program has exited without finishing its Runtime, the others may be retrying their connections to it.
+constexpr Duration early_exit_timeout = std::chrono::seconds(30);
 constexpr std::size_t max_tail_bytes = 4096;
 constexpr std::ptrdiff_t max_output_tail_line_count = 10;
 
@@ -135,6 +137,9 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
             : std::pair(Failure::Kind::output_conflict, "launches wait for their output files");
     failure_ =
         Failure{epoch_, kind, node_.config.id, fmt::format("{}, so {} from now on", conflict->message, consequence)};
+  } else if (const auto* disk = std::get_if<FullDisk>(&message)) {
+    failure_ = Failure{epoch_, Failure::Kind::disk_full, node_.config.id,
+                       fmt::format("the disk of {} is full: {}", node_.describe(node_.config.id), disk->message)};
   } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
     const Duration previous_time = std::exchange(server_cpu_time_, node_.storage_server->get_cpu_time());
     node_.checkpoint_cost.add_checkpoint(cost->cpu_time + server_cpu_time_ - previous_time);
@@ -204,7 +209,15 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   }
 }
 
+bool ProgramMonitor::needs_abort() const {
+  if (reported_error_ || (error_ && error_->is_stopped)) return true;
+  if (report_.is_final) return false;
+  if (error_) return exit_tick_count_ * node_.config.get_heartbeat_interval() >= early_exit_timeout;
+  return unreachable_tick_count_ >= node_.config.get_heartbeats_per_timeout() / 4;
+}
+
 void ProgramMonitor::handle_tick() {
+  if (error_) ++exit_tick_count_;
   if (exit_) return;
   const Duration interval = node_.config.get_heartbeat_interval();
   suspended_tick_count_ = program_->is_suspended() ? suspended_tick_count_ + 1 : 0;
@@ -266,7 +279,8 @@ void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
   progress.is_all_exited = exit_ && !error_ && !failure_;
   progress.is_all_running = is_running_ || progress.is_all_exited;
   progress.has_runtime = has_runtime_;
-  progress.has_exit_without_runtime = progress.is_all_exited && !has_runtime_;
+  progress.has_exit_without_runtime = exit_ && !failure_ && !has_runtime_;
+  progress.needs_abort = needs_abort();
   progress.has_stopped = is_stopped_;
   progress.is_all_standing_by = standby_position_.has_value();
   progress.storage_status = storage_status_.empty() ? task_status_ : storage_status_;

@@ -34,6 +34,7 @@ class ProgramMonitor {
   void fill_progress(SubtreeProgress& progress) const;
   /// Whether the program has exited by itself, and its script or a background process is still running.
   [[nodiscard]] bool is_script_finishing() const { return !exit_ && own_exit_; }
+  [[nodiscard]] bool has_exited() const { return exit_.has_value(); }
   /// Set if the epoch must end.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set if the run must end with an error.
@@ -46,6 +47,8 @@ class ProgramMonitor {
   void handle_exit(const ProgramExit& exit);
   /// Replaces the checks of handle_tick() while the command outlives its program.
   void watch_script(int program_exit_status);
+  /// Whether the error of any node must end the run without waiting for the exit of rank 0, which may never come.
+  [[nodiscard]] bool needs_abort() const;
   void set_error(int exit_status, const std::string& description);
   /// The ends of the program's standard output and standard error, unless the user has seen them.
   [[nodiscard]] std::string format_hidden_text(bool has_crashed) const;
@@ -77,6 +80,7 @@ class ProgramMonitor {
   std::optional<UnreachablePeer> unreachable_peer_;
   std::uint32_t suspended_tick_count_ = 0;
   std::uint32_t error_tick_count_ = 0;
+  std::uint32_t exit_tick_count_ = 0;  ///< Since `error_` was set.
   std::uint32_t stop_tick_count_ = 0;
   std::uint32_t unreachable_tick_count_ = 0;
   std::map<std::string, Diagnostics> diagnostics_;

@@ -76,6 +76,10 @@ struct OutputConflict {
   bool needs_synchronous_launches = false;  ///< It needs RuntimeOptions::are_launches_synchronous instead.
   bool needs_single_worker = false;         ///< It needs a RuntimeOptions::worker_count of 1 instead.
 };
+/// From the file server. The directory of this node has no space for the program's private copies.
+struct FullDisk {
+  std::string message;
+};
 struct CommitRequest {
   std::string record;  ///< From encode_commit_record().
 };
@@ -154,7 +158,7 @@ struct LogText {
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
                  RestoreTime, CheckpointStart, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost,
-                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict>;
+                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict, FullDisk>;
 
 class AgentLink {
  public:

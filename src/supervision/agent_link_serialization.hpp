@@ -35,6 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_launches, needs_single_worker)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FullDisk, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)

@@ -183,6 +183,21 @@ TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNo
   EXPECT_THAT(plan_workers(Failure::Kind::node_silent), ElementsAre(0, 1, 3));
 }
 
+TEST(EpochPlan, AFullDiskExcludesItsNodeAndTheFifthWithoutACheckpointEndsTheRun) {
+  const AgentConfig config = create_config(2, 0);
+  ProbeResponses promises = create_members(config, {0, 1});
+  const auto report_full_disk = [&](NodeId suspect) {
+    promises[0].failure = Failure{4, Failure::Kind::disk_full, suspect, "cannot write table.bin"};
+    return plan_epoch(config, proposal, promises);
+  };
+  for (const NodeId suspect : {1, 0, 1, 0}) {
+    const auto start = std::get<EpochStart>(report_full_disk(suspect));
+    for (auto& [node, promise] : promises) promise.state.history = start.state.history;
+    EXPECT_EQ(start.active_nodes.size(), suspect == 1 ? 1 : 2);  // Without any other node, all are tried again.
+  }
+  EXPECT_THAT(std::get<Outcome>(report_full_disk(1)).message, ::testing::HasSubstr("table.bin"));
+}
+
 TEST(EpochPlan, TheReporterOfTwoCutsIsExcludedInsteadOfItsSuspects) {
   const AgentConfig config = create_config(4, 0);
   ProbeResponses promises = create_members(config, {0, 1, 2, 3});

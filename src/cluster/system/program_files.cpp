@@ -64,6 +64,7 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
 
 ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config, files::WriterNotes& writer_notes)
     : node_directory_(agent.directory),
+      has_other_disks_(!agent.is_local && agent.nodes.size() > 1),
       server_(std::make_shared<files::FileServer>(create_view_options(agent, config, writer_notes))) {
   observe_config(config);
 }
@@ -78,20 +79,26 @@ std::vector<std::string> ProgramFiles::get_variables() {
 }
 
 void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
-  server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
-    if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_worker_conflict) {
-      add_message(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_worker_conflict});
-    } else if (failure.needs_restart) {
-      add_message(LogText{failure.message});  // The signal causes a recovery.
-    } else if (const auto message = storage::find_disk_failure(get_system_disk(), node_directory_)) {
-      add_message(StorageStatus{*message});  // The agent leaves the run when it cannot save the next epoch.
-    } else if (failure.position && can_reject_checkpoint_) {
-      add_message(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
-    } else {
-      add_message(ProgramFailure{failure.message});
-    }
+  const auto end_program = [program_pid, add_message = std::move(add_message)](ProgramMessage message) {
+    add_message(std::move(message));
     kill(-program_pid, SIGKILL);
-  });
+  };
+  const auto check_disk = [this, end_program] {
+    const auto message = storage::find_disk_failure(get_system_disk(), node_directory_);
+    if (message) end_program(StorageStatus{*message});  // The agent leaves the run when it cannot save the next epoch.
+    return message.has_value();
+  };
+  const auto handle_failure = [this, end_program, check_disk](const files::FileServer::Failure& failure) {
+    if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_worker_conflict)
+      return end_program(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_worker_conflict});
+    if (failure.needs_restart) return end_program(LogText{failure.message});  // The signal causes a recovery.
+    if (check_disk()) return;
+    if (failure.is_node_disk_full && has_other_disks_) return end_program(FullDisk{failure.message});
+    if (failure.position && can_reject_checkpoint_)
+      return end_program(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
+    end_program(ProgramFailure{failure.message});
+  };
+  server_->start_serving(program_pid, handle_failure, check_disk);
 }
 
 void ProgramFiles::stop_serving() {

@@ -38,6 +38,7 @@ class ProgramFiles {
 
  private:
   const std::string node_directory_;
+  const bool has_other_disks_;  ///< The run has nodes that may not share the disk of `node_directory_`.
   std::atomic<bool> can_reject_checkpoint_ = false;
   std::mutex mutex_;
   std::vector<files::CheckpointKey> kept_checkpoints_;  ///< Of the commit record that is not acknowledged yet.

@@ -100,7 +100,7 @@ void prepare_stream_write(FILE* stream, std::uint64_t size) {
 }
 
 void report_failed_write(int descriptor, int error) {
-  if (error != ENOSPC && error != EDQUOT && error != EFBIG && error != EIO) return;
+  if (error != ENOSPC && error != EDQUOT && error != EFBIG && error != EIO && error != EROFS) return;
   const ServerCall reply(Operation::report_failed_write, {descriptor}, error);
 }
 

@@ -627,9 +627,10 @@ void FileCalls::check_failed_write(const std::string& descriptor_path, int error
   const FileId id = read_file_id(descriptor_path);
   const auto change =
       std::ranges::find_if(view_.changes, [&](const auto& entry) { return read_file_id(entry.second.location) == id; });
-  throw Error(fmt::format("cannot write this node's copy of {} in {}: {}",
-                          change != view_.changes.end() ? view_.format_path(change->first) : "a removed file",
-                          view_.options.private_directory, std::generic_category().message(error)));
+  throw_disk_error(error,
+                   fmt::format("cannot write this node's copy of {} in {}: {}",
+                               change != view_.changes.end() ? view_.format_path(change->first) : "a removed file",
+                               view_.options.private_directory, std::generic_category().message(error)));
 }
 
 bool FileCalls::is_open_for_writing(const OpenFile& file) const {

@@ -175,7 +175,8 @@ void FileServer::set_role(ViewRole role) {
   next_role_ = role;
 }
 
-void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure) {
+void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk) {
+  check_disk_ = std::move(check_disk);
   program_pid_ = program_pid;
   handle_failure_ = std::move(handle_failure);
   thread_ = std::jthread([this] { serve_requests(); });
@@ -268,21 +269,37 @@ void FileServer::serve_connection(const Descriptor& connection) {
     reply.outcome = Outcome::retry;
   } catch (const std::system_error& error) {
     error_number = error.code().value();
-    if (is_machine_failure(error_number))
-      handle_failure_({fmt::format("a file call on '{}' has failed: {}", first_path, error.what())});
+    if (error_number == EROFS) check_disk_();
+    if (is_machine_failure(error_number)) {
+      handle_failure_({.message = fmt::format("a file call on '{}' has failed: {}", first_path, error.what()),
+                       .is_node_disk_full = is_node_disk_full(is_space_error(error_number))});
+    }
   } catch (const std::exception& error) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
                      dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
                      dynamic_cast<const RestartError*>(&error) != nullptr,
-                     dynamic_cast<const WorkerConflictError*>(&error) != nullptr});
+                     dynamic_cast<const WorkerConflictError*>(&error) != nullptr,
+                     !is_mismatch && is_node_disk_full(dynamic_cast<const FullDiskError*>(&error) != nullptr)});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
   if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
   if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
+}
+
+bool FileServer::is_node_disk_full(bool has_space_error) const {
+  const std::string node_directory = get_parent_path(view_.options.backup_directory);
+  std::error_code error;
+  const std::uint64_t free_bytes = std::filesystem::space(node_directory, error).available;
+  // A failed copy for tasks is reported only when one reads it, as another kind of error.
+  if (!has_space_error && (error || free_bytes >= reserved_copy_bytes)) return false;
+  if (!view_.role.is_writer() || is_installing_) return true;
+  const std::string& working_directory = view_.options.working_directory;
+  return read_file_id(node_directory).first != read_file_id(working_directory).first &&
+         free_bytes < std::filesystem::space(working_directory, error).available;
 }
 
 void FileServer::record_program_call(const RequestHeader& request, const char* path, const FileReply& reply) {
@@ -510,6 +527,7 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       calls_.get_fifos().confirm_open(read_file_id(location));
       return {};
     case Operation::report_failed_write:
+      if (request.flags == EIO || request.flags == EROFS) check_disk_();
       calls_.check_failed_write(location, request.flags);
       return {};
     default:
@@ -727,7 +745,8 @@ FileReply FileServer::start_execution(const Request& request) try {
   is_installing_ = false;
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
-  throw Error(fmt::format("cannot install the files that code outside tasks has written: {}", error.what()));
+  throw_disk_error(error.code().value(),
+                   fmt::format("cannot install the files that code outside tasks has written: {}", error.what()));
 }
 
 }  // namespace reprise::files

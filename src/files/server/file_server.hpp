@@ -23,9 +23,12 @@ class FileServer {
     bool is_launch_conflict = false;          ///< See LaunchConflictError.
     bool needs_restart = false;               ///< See RestartError.
     bool is_worker_conflict = false;          ///< See WorkerConflictError.
+    bool is_node_disk_full = false;           ///< Another node may not have this failure.
   };
   /// Must end the program.
   using FailureHandler = std::function<void(const Failure& failure)>;
+  /// Called before the program sees EIO or EROFS from a real file. Must end the program if the node's disk has failed.
+  using DiskCheck = std::function<void()>;
 
   explicit FileServer(ViewOptions options);
   ~FileServer() { stop_serving(); }
@@ -34,7 +37,7 @@ class FileServer {
   [[nodiscard]] std::vector<std::string> get_variables(const Path& library_directory);
   /// Call this for each configuration of the program.
   void set_role(ViewRole role);
-  void start_serving(pid_t program_pid, FailureHandler handle_failure);
+  void start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk);
   /// The program must have ended.
   void stop_serving();
   /// The role in which the program has ended. Call this after stop_serving().
@@ -57,6 +60,8 @@ class FileServer {
 
   void serve_requests();
   void serve_connection(const Descriptor& connection);
+  /// Whether a failed request lacked space in the node's directory. A full working directory is the program's error.
+  [[nodiscard]] bool is_node_disk_full(bool has_space_error) const;
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   void perform_maintenance();
   void apply_next_role();
@@ -97,6 +102,7 @@ class FileServer {
   std::unique_ptr<Counters, void (*)(Counters*)> counters_;
   pid_t program_pid_ = 0;
   FailureHandler handle_failure_;
+  DiskCheck check_disk_;
 
   // A request may block on a disk for long, so the agent's other threads use only these.
   std::mutex command_mutex_;

@@ -113,6 +113,19 @@ struct WorkerConflictError : Error {
   using Error::Error;
 };
 
+/// A file system or a quota has too little space for a copy.
+struct FullDiskError : Error {
+  using Error::Error;
+};
+
+inline bool is_space_error(int error) { return error == ENOSPC || error == EDQUOT; }
+
+/// Throws FullDiskError if the errno value `error` is a space error, and otherwise Error.
+[[noreturn]] inline void throw_disk_error(int error, const std::string& message) {
+  if (is_space_error(error)) throw FullDiskError(message);
+  throw Error(message);
+}
+
 /// Ends a request with an errno value.
 [[noreturn]] inline void throw_errno(int error) { throw std::system_error(error, std::generic_category()); }
 

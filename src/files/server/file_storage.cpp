@@ -23,6 +23,10 @@ std::uint64_t hash_node(const FileView& view) {
   return XXH3_64bits(view.options.backup_directory.data(), view.options.backup_directory.size());
 }
 
+[[noreturn]] void throw_creation_error(const std::string& location, int error) {
+  throw_disk_error(error, fmt::format("cannot create {}: {}", location, std::strerror(error)));
+}
+
 }  // namespace
 
 void PrivateFiles::remove_files() {
@@ -33,8 +37,8 @@ void PrivateFiles::remove_files() {
 std::string PrivateFiles::allocate_location() {
   if (std::error_code error; location_count_ == 0) {
     fs::create_directories(get_parent_path(directory_), error);
-    if (mkdir(directory_.c_str(), 0700) != 0)
-      throw Error(fmt::format("cannot create {}: {}", directory_, std::strerror(errno)));
+    if (is_space_error(error.value())) throw_creation_error(directory_, error.value());
+    if (mkdir(directory_.c_str(), 0700) != 0) throw_creation_error(directory_, errno);
   }
   return fmt::format("{}/{}", directory_, ++location_count_);
 }
@@ -42,7 +46,7 @@ std::string PrivateFiles::allocate_location() {
 const std::string& PrivateFiles::get_proxy(const std::string& path, mode_t mode) {
   if (const std::string* proxy = find_proxy(path)) return *proxy;
   const std::string proxy = allocate_location();
-  if (mkdir(proxy.c_str(), mode) != 0) throw Error(fmt::format("cannot create {}: {}", proxy, std::strerror(errno)));
+  if (mkdir(proxy.c_str(), mode) != 0) throw_creation_error(proxy, errno);
   paths_by_proxy_[proxy] = path;
   return proxies_[path] = proxy;
 }
@@ -147,7 +151,7 @@ void PrivateFiles::check_free_space() {
 void PrivateFiles::require_complete_copies(const std::string& path) {
   check_free_space();
   if (has_been_full_)
-    throw Error(fmt::format("cannot regenerate {}, because the disk of {} was full", path, directory_));
+    throw FullDiskError(fmt::format("cannot regenerate {}, because the disk of {} was full", path, directory_));
 }
 
 void RealFiles::create_parent_directories(const std::string& path) {

@@ -250,7 +250,7 @@ void copy_open_file(const Descriptor& source, const Descriptor& destination, con
   const std::string directory = get_parent_path(fs::read_symlink(location));
   if (const std::uint64_t free_bytes = measure_free_bytes(directory);
       free_bytes < attributes.size + reserved_copy_bytes) {
-    throw Error(
+    throw FullDiskError(
         fmt::format("code outside tasks changes {}, which needs a copy of {} bytes, but {} has only {} free bytes",
                     path, attributes.size, directory, free_bytes));
   }

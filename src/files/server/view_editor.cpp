@@ -208,8 +208,9 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
     // Another user has taken the name since its allocation.
     if (is_writer && error.code() == std::errc::file_exists) throw RetryRequest{};
     if (is_writer && !file.exists()) throw;
-    throw Error(fmt::format("cannot create {} copy of {}: {}", is_writer ? "the program's" : "this node's",
-                            view_.format_path(file.path), error.what()));
+    throw_disk_error(error.code().value(),
+                     fmt::format("cannot create {} copy of {}: {}", is_writer ? "the program's" : "this node's",
+                                 view_.format_path(file.path), error.what()));
   }
   const std::string& final_location = is_writer ? file.path : location;
   set_change(file.path,

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -54,6 +55,19 @@ class DiskImage:
         wait_until(try_unmount, f"the unmounting of {self.mount_point}")
         wait_until(is_detached, f"the release of {self.image_path}")
         self.mount_image()
+
+
+def fill_disk(filler_path: Path, free_bytes: int) -> None:
+    """Creates `filler_path`, which leaves `free_bytes` on its file system, also if etcd allocates space meanwhile."""
+    def try_allocate() -> bool:
+        with open(filler_path, "wb") as filler:
+            try:
+                os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(filler_path).free - free_bytes)
+            except OSError:
+                return False
+        return True
+
+    wait_until(try_allocate, f"the allocation of {filler_path}")
 
 
 def suspend_processes(processes: Sequence[Process]) -> None:

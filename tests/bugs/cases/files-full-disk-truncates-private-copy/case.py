@@ -4,9 +4,7 @@ Trigger: 4 nodes share a working directory with ample space. The run directory's
 `main` writes a table of 8 MB with an unchecked `ofstream`. Tasks then read the table.
 """
 
-import os
-import shutil
-
+from harness.disk_image import fill_disk
 from harness.processes import ScenarioError, run_checked, wait_until
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
@@ -14,7 +12,7 @@ from harness.verdict import Verdict, select_outcome
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    command = [scenario.build_program("program.cpp")]
+    command = [scenario.build_program("table_model.cpp")]
     expected_lines, _ = scenario.run_reference(command)
     cluster = Cluster(scenario, 4, is_working_directory_shared=True)
     run_directory = cluster.get_disk(3) / "run"
@@ -23,8 +21,7 @@ def check_scenario(scenario: Scenario) -> Verdict:
     cluster.start_nodes(["--checkpoint-interval", "1", "--placement", "static"], command)
     wait_until(lambda: cluster.get_checkpoint_position() > 0, "the first checkpoint")
     if not scenario.is_control:  # Another job leaves 4 MB on the disk of node 3.
-        with open(run_directory / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(run_directory).free - 4_000_000)
+        fill_disk(run_directory / "filler", 4_000_000)
     if cluster.read_lines():
         raise ScenarioError("the program wrote its table before the disk was filled")
     status = cluster.wait_for_exit()
