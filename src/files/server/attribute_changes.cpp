@@ -1,9 +1,19 @@
 #include "files/server/attribute_changes.hpp"
 
+#include <fcntl.h>
+
 namespace reprise::files {
 namespace {
 
 bool is_concerned(const FileState& file) { return file.is_versioned() && file.kind == FileKind::regular; }
+
+/// Whether `file.location` is a copy of the real file, which an output of the failed epoch may have replaced.
+bool is_copy_of_real_file(const FileState& file) try {
+  return have_equal_content(open_path(file.path, O_RDONLY), open_path(file.location, O_RDONLY));
+} catch (const std::system_error& error) {
+  // The program cannot see the content of a file that it has made unreadable.
+  return error.code() == std::errc::permission_denied;
+}
 
 }  // namespace
 
@@ -39,7 +49,8 @@ FileState AttributeChanges::locate_changed_file(FileState file) {
   // The journal may have a copy, and an earlier writer may have replaced the real file.
   if (const FileAttributes real = read_attributes(file.path);
       real.kind == file.kind && real.size == file.size &&
-      (real.inode == file.inode || read_file_id(file.path).first != read_file_id(file.location).first)) {
+      (read_file_id(file.path).first == read_file_id(file.location).first ? real.inode == file.inode
+                                                                          : is_copy_of_real_file(file))) {
     file.location = file.path;
   }
   return file;
