@@ -83,6 +83,7 @@ class Collector {
     insert_packs(packs_, manifest.packs);
     const Path working_directory = fs::current_path();
     const CheckpointMetadata metadata = decode_metadata(read_blob(manifest.metadata));
+    resumes_ = files::list_resumes(metadata.input_records);
     const Path base_directory = find_base_directory(metadata.base_directory);
     fs::create_directories(base_directory);
     fs::current_path(base_directory);
@@ -110,6 +111,7 @@ class Collector {
     // A minority of the machines may not know the newest checkpoint.
     if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata) &&
         !has_stale_store(stores, base_directory)) {
+      if (has_uncollected_branch(manifest)) release.epoch = 0;  // Only the parts of the stores are removed.
       call_all(release);
     }
     is_complete_ = true;
@@ -142,9 +144,29 @@ class Collector {
     return false;
   }
 
+  /// Whether a kept checkpoint outside the history of the collected one has outputs, which exist only as copies.
+  [[nodiscard]] bool has_uncollected_branch(const Manifest& manifest) const {
+    for (std::size_t index = 0; are_outputs_local_ && index < manifest.retained.size(); ++index) {
+      const CheckpointId& id = record_->retained.at(index);
+      // A resume before the call that has requested a checkpoint starts one position earlier.
+      const auto is_abandoned = [&](const files::Resume& resume) {
+        return resume.abandons_task(std::max<std::uint64_t>(id.position, 2) - 2, id.origin_epoch);
+      };
+      if (!manifest.retained[index].output_segments.empty() && std::ranges::any_of(resumes_, is_abandoned)) return true;
+    }
+    return false;
+  }
+
   [[nodiscard]] bool is_released(const OutputRecord& record) const {
-    if (record.packs.empty())
-      return ReleasePoint{record_->epoch, record.position} <= released_ && restored_names_.empty();
+    if (record.packs.empty()) {
+      // No pack tells the epoch of an empty file. It is at least the first one of the invocation that has written it.
+      std::uint64_t epoch = 1;
+      for (const files::Resume& resume : resumes_) {
+        if (resume.start_position <= record.position) epoch = resume.first_epoch;
+      }
+      return ReleasePoint{epoch, record.position} <= released_ && record.position <= released_.position &&
+             restored_names_.empty();
+    }
     const auto is_restored = [&](const Pack& pack) { return restored_names_.contains(format_file_name(pack)); };
     return ReleasePoint{record.packs.front().id.epoch, record.packs.front().position} <= released_ &&
            !std::ranges::all_of(record.packs, is_restored);
@@ -273,8 +295,9 @@ class Collector {
     output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
                            run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
-      call_concurrently(output::count_pieces(record),
-                        [&](std::size_t index) { output::restore_piece(disk_, record, index, staging_path, reader); });
+      call_concurrently(output::count_pieces(record), [&](std::size_t index) {
+        output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
+      });
       if (record.is_directory()) output::sync_all_members(disk_, staging_path);
     });
   }
@@ -288,6 +311,7 @@ class Collector {
   bool has_rank_zero_ = false;  ///< This machine sees the directory of the last rank 0.
   bool has_node_majority_ = false;
   ReleasePoint released_;
+  std::vector<files::Resume> resumes_;
   std::set<std::string> restored_names_;                     ///< See CopyInventory.
   std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.
   PackTable packs_;

@@ -100,8 +100,9 @@ enum class Operation : std::uint8_t {
   symlink,        ///< The second path is the link's content.
   declare_input,  ///< `flags` is 1 for accept_changed_input().
   traverse_tree,  ///< Refused unless the path is direct.
-  /// `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store. Returns the absolute path
-  /// if it has a symbolic link of the program, which may change before the task runs.
+  /// `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store, and `size` is 1 for a
+  /// predicated launch. Returns the absolute path if it has a symbolic link of the program, which may change before the
+  /// task runs.
   declare_output,
   prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
 

@@ -78,7 +78,8 @@ std::string send_declaration(const PathDeclaration& declaration, const Caller& c
                          caller,
                          {AT_FDCWD},
                          flags,
-                         declaration.point_count},
+                         declaration.point_count,
+                         declaration.kind == PathDeclaration::Kind::predicated_output_file},
                         declaration.path)
         .text;
   } catch (const std::system_error& error) {  // The task reports an invalid path of its output.
@@ -129,10 +130,13 @@ void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }
 
-std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store) {
+std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store, bool is_predicated) {
   if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return "";
-  return declare_path(is_store ? PathDeclaration::Kind::output_store : PathDeclaration::Kind::output_file, path,
-                      point_count);
+  using enum PathDeclaration::Kind;
+  return declare_path(is_store        ? output_store
+                      : is_predicated ? predicated_output_file
+                                      : output_file,
+                      path, point_count);
 }
 
 void report_published_outputs() {

@@ -29,7 +29,7 @@ bool flush_file_buffer(std::FILE* stream);
 
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.
-std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
+std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store, bool is_predicated);
 /// The outputs of all launches so far are published.
 void report_published_outputs();
 /// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.

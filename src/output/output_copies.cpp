@@ -71,7 +71,7 @@ void write_members(Disk& disk, const Path& directory, std::span<const MemberEntr
 }  // namespace
 
 std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
-                            const BlockReader& read_blocks) {
+                            const BlockReader& read_blocks, std::span<const std::string> omitted_members) {
   if (!record.is_directory()) {
     disk.remove(path);  // An earlier attempt may have left it read-only.
     const auto file = disk.open_file(path, OpenMode::replace);
@@ -82,7 +82,9 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     return 1;
   }
   disk.create_directory(path);
-  const std::vector<MemberEntry> members = read_members(record.parts[piece_index], read_blocks);
+  std::vector<MemberEntry> members = read_members(record.parts[piece_index], read_blocks);
+  std::erase_if(members,
+                [&](const MemberEntry& member) { return std::ranges::binary_search(omitted_members, member.name); });
   write_members(disk, path, members, read_blocks);
   return members.size();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "output/output_record.hpp"
 
@@ -18,9 +19,9 @@ inline std::size_t count_pieces(const storage::OutputRecord& record) {
 
 /// Writes a piece of `record` at `path`, whose parent exists, and returns the number of files written. A file is
 /// synced. A directory needs sync_all_members() after its last piece, when one commit of the journal covers all of
-/// them.
+/// them. The sorted `omitted_members` are not written.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
-                            const BlockReader& read_blocks);
+                            const BlockReader& read_blocks, std::span<const std::string> omitted_members = {});
 /// Returns the record of a file for each of `record.links`.
 std::vector<storage::OutputRecord> expand_links(const storage::OutputRecord& record, const BlockReader& read_blocks);
 /// Whether `path` is readable and has the content of `record`. A directory may have further files, and may differ in

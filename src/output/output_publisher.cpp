@@ -154,7 +154,8 @@ void OutputPublisher::restore_outdated_outputs(std::vector<VersionPointer>& unve
         unverified_versions.push_back(version);
         continue;
       }
-      if (launch.location.empty()) continue;  // After another branch, the catalog may have that one's versions.
+      // After another branch, the catalog may have that one's versions. It takes a missing file for the user's removal.
+      if (launch.location.empty() && context_.disk.exists(launch.path)) continue;
     }
     // The catalog is that of the last commit, which may be behind this checkpoint.
     if (!std::exchange(launch.location, {}).empty())

@@ -144,10 +144,11 @@ void detail::report_buffered_write(void* file, int (*get_descriptor)(void*)) {
   if (is_in_task()) files::report_task_write(get_descriptor(file));
 }
 
-void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {
+void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count,
+                                        bool is_predicated) {
   if (active_task.type != nullptr) return;
   has_outputs = has_new_outputs = true;
-  resolved_output_path = files::declare_output(path, point_count, task.is_internal);
+  resolved_output_path = files::declare_output(path, point_count, task.is_internal, is_predicated);
 }
 
 std::string_view detail::IssueState::rebase_output_path(std::string_view path) {

@@ -130,7 +130,8 @@ struct IssueState {
   /// Returns `path` relative to the working directory at the runtime's start. The result is valid until the next call.
   static std::string_view rebase_output_path(std::string_view path);
   /// The next launch writes `path`. `point_count` is 0 unless it is an index launch.
-  static void declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count);
+  static void declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count,
+                             bool is_predicated);
 
   const std::uint64_t* cursor = nullptr;  ///< The predicted launch, or a zero word if there is none.
   /// For each field key, its live handle, or a value that is no handle. Several subset handles may share one key.
@@ -257,8 +258,10 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
       state.prepare_future(future, task, options.site);
     }
   }
-  if (options.has_output)
-    IssueState::declare_output(task, options.output_path, options.form == Form::index ? options.form_value : 0);
+  if (options.has_output) {
+    IssueState::declare_output(task, options.output_path, options.form == Form::index ? options.form_value : 0,
+                               options.predicate != nullptr);
+  }
   // Every path ends by storing the digest, so in a loop of launches the compiler carries it in a register.
   std::uint64_t digest = state.argument_digest;
   std::uint64_t action = match_launch(state, task, options, accesses);

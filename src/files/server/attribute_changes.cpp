@@ -47,12 +47,16 @@ FileAttributes AttributeChanges::get_attributes(const FileState& file) {
 FileState AttributeChanges::locate_changed_file(FileState file) {
   if (!is_concerned(file) || !real_keys_.contains(view_.get_content_key(file))) return file;
   // The journal may have a copy, and an earlier writer may have replaced the real file.
-  if (const FileAttributes real = read_attributes(file.path);
-      real.kind == file.kind && real.size == file.size &&
-      (read_file_id(file.path).first == read_file_id(file.location).first ? real.inode == file.inode
-                                                                          : is_copy_of_real_file(file))) {
+  const FileAttributes real = read_attributes(file.path);
+  if (real.kind != file.kind || real.size != file.size) return file;
+  const FileId real_id = read_file_id(file.path);
+  const FileId kept_id = read_file_id(file.location);
+  const bool is_same_device = real_id.first == kept_id.first;
+  // A resume gives a restored output another inode.
+  const bool may_be_copy =
+      !is_same_device || (file.source == FileSource::output && has_kept_content(file) && real_id != kept_id);
+  if ((is_same_device && real.inode == file.inode) || (may_be_copy && is_copy_of_real_file(file)))
     file.location = file.path;
-  }
   return file;
 }
 

@@ -279,10 +279,24 @@ void CheckpointOutputs::mark_program_change(std::string path) {
   }
 }
 
+void CheckpointOutputs::keep_skipped_output(const std::string& path) {
+  const auto change = view_.changes.find(path);
+  if (!view_.role.is_writer() || change == view_.changes.end()) return;
+  const FileView::Change& output = change->second;
+  if (output.source != FileSource::output || output.first_path != path || output.version <= view_.role.start_position ||
+      !view_.usages[path].is_output_predicated) {
+    return;
+  }
+  keep_output(path, "", [&](CheckpointKey checkpoint) {
+    return checkpoint.position < output.version && !checkpoints_ahead_.contains(checkpoint);
+  });
+}
+
 void CheckpointOutputs::prepare_removal(std::string path) try {
   examine_checkpoints();
   if (get_file_name(path).starts_with(hidden_name_prefix)) return;
   mark_program_change(path);
+  keep_skipped_output(path);
   if (checkpoints_ahead_.empty()) return;
   const auto is_store = [](const std::string& directory) { return read_attributes(directory + "/.zgroup").exists(); };
   for (const std::string& directory : {get_parent_path(path), get_parent_path(get_parent_path(path))}) {
@@ -417,7 +431,7 @@ void CheckpointOutputs::check_open(const std::string& path, int flags, const Acc
     return needs_comparison && change != view_.changes.end() && change->second.source == FileSource::output &&
            change->second.first_path == output_path && change->second.version == file.version &&
            changed_members.begin() == changed_members.end() && view_.resolve_path(path, true, access).exists() &&
-           published_outputs_.has_other_content(output_path, file.version - 1);
+           published_outputs_.has_other_content(output_path, view_.usages[output_path]);
   };
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
     if (!lost_paths_.contains(prefix) && !has_other_content(prefix)) continue;

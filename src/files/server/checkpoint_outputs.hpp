@@ -57,6 +57,9 @@ class CheckpointOutputs {
   void prepare_removal(std::string path);
   /// Keeps the program's file at `path` from being taken for the output that earlier checkpoints have there.
   void mark_program_change(std::string path);
+  /// If the task of the latest output at `path` was skipped, no publication has kept the real file for the checkpoints
+  /// before that launch.
+  void keep_skipped_output(const std::string& path);
   /// The journal may have only the attributes of the restored `file`.
   void add_content_to_journal(FileState file);
   bool is_published_by_run(const std::string& path);

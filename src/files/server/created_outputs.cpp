@@ -15,10 +15,6 @@ constexpr std::int64_t any_modification_time = INT64_MIN;
 /// The file is compacted when it exceeds twice the size of its current records by this many bytes.
 constexpr std::uint64_t max_excess_bytes = 4096;
 
-std::int64_t read_modification_time(const std::string& path) {
-  return read_directory_time(path).value_or(read_attributes(path).modification_time);
-}
-
 }  // namespace
 
 std::uint64_t CreatedOutputs::hash_path(const std::string& path) const {

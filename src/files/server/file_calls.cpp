@@ -99,6 +99,16 @@ void record_output_attributes(FileView& view, const FileState& file, const Acces
     view.records.record_output(view.get_content_key(file), file);
 }
 
+/// The writer's program keeps seeing the real inode of an output, although the journal has got a copy at its first
+/// read.
+FileState locate_real_output(const FileView& view, FileState file, bool is_for_task) {
+  if (file.source != FileSource::output || is_for_task || !view.role.is_writer() || !has_kept_content(file))
+    return file;
+  if (const FileAttributes real = read_attributes(file.path); real == file && real.inode == file.inode)
+    file.location = file.path;
+  return file;
+}
+
 bool are_hard_links(const FileView& view, const FileState& file, const FileState& other) {
   if (!file.exists() || file.is_directory() || file.kind != other.kind || file.source != other.source) return false;
   if (file.is_versioned()) return view.get_content_key(file) == view.get_content_key(other);
@@ -323,7 +333,12 @@ Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const A
   // The journal gets the content of an output only when the writer reads it.
   const bool may_move =
       (file.source == FileSource::output && !view_.role.is_writer() && !is_task(access)) || is_read_from_copies(file);
-  if (!may_move && !file.location.empty()) return open_location(attributes_.locate_changed_file(file), flags);
+  // A look-up must show the inode that an earlier open has got, as xz verifies before it removes its input.
+  const bool has_final_location = (flags & O_PATH) != 0 && file.source == FileSource::output &&
+                                  has_kept_content(file) && view_.usages[file.first_path].is_read_by_program &&
+                                  !editor_.get_private_files().has_placeholder(view_.get_content_key(file));
+  if ((!may_move || has_final_location) && !file.location.empty())
+    return open_location(attributes_.locate_changed_file(locate_real_output(view_, file, is_task(access))), flags);
   return open_path(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file), flags);
 }
 
@@ -339,7 +354,8 @@ Descriptor FileCalls::open_content(const FileState& file, int flags) {
 Descriptor FileCalls::open_visible_content(const FileState& file, int flags, bool is_for_task) {
   const bool is_real = file.source == FileSource::output && (is_for_task || view_.role.is_writer()) &&
                        attributes_.find_placeholder(file) == nullptr;
-  return is_real ? open_location(attributes_.locate_changed_file(file), flags) : open_content(file, flags);
+  if (!is_real) return open_content(file, flags);
+  return open_location(attributes_.locate_changed_file(locate_real_output(view_, file, is_for_task)), flags);
 }
 
 Descriptor FileCalls::open_output(const FileState& file, int flags) {

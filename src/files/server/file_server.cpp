@@ -408,7 +408,7 @@ FileReply FileServer::handle_request(Request request) {
       return {.text = get_absolute_path(request, 0)};
     case Operation::declare_output:
       return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
-                                              request.flags == O_DIRECTORY, access)};
+                                              request.flags == O_DIRECTORY, request.size != 0, access)};
     case Operation::prepare_context_change:
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
@@ -644,6 +644,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
+      outputs_.set_launch_time(request.paths[1], request.value);
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
                                               {request.value, request.size, request.flags != 0});
       return {};

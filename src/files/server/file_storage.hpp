@@ -38,6 +38,7 @@ class PrivateFiles {
   const std::string& get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin = false);
   /// The program has a descriptor of the placeholder, if `key` has one, and may read from it.
   void keep_until_filled(std::uint64_t key);
+  [[nodiscard]] bool has_placeholder(std::uint64_t key) const { return placeholders_.contains(key); }
   /// Returns null unless the placeholder is pinned.
   [[nodiscard]] const std::string* find_pinned_placeholder(std::uint64_t key) const;
   /// Returns null unless `file` has a placeholder.

@@ -71,11 +71,13 @@ class FileView {
     std::optional<FileAttributes> original_attributes;
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
     std::uint64_t listing_count = 0;
-    std::uint64_t output_version = 0;  ///< Of the latest output with this path.
-    std::uint64_t linked_version = 0;  ///< Of the latest output whose path follows this symbolic link.
-    bool is_first_output = false;      ///< Nothing had this path before that output, so a real file there is published.
-    bool holds_outputs = false;        ///< The directory may be one that a task has created for its output.
-    bool was_directory = false;        ///< The real path has been one.
+    std::uint64_t output_version = 0;        ///< Of the latest output with this path.
+    std::uint64_t output_task_position = 0;  ///< Of the point of that launch which writes the path.
+    std::uint64_t linked_version = 0;        ///< Of the latest output whose path follows this symbolic link.
+    bool is_first_output = false;  ///< Nothing had this path before that output, so a real file there is published.
+    bool is_output_predicated = false;  ///< The task of that output may have been skipped.
+    bool holds_outputs = false;         ///< The directory may be one that a task has created for its output.
+    bool was_directory = false;         ///< The real path has been one.
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;

@@ -31,6 +31,13 @@ std::string encode_document(const nlohmann::json& document) {
   return document.empty() ? "" : encode_message_pack(document);
 }
 
+std::vector<Resume> decode_resumes(const nlohmann::json& document) {
+  std::vector<Resume> resumes;
+  for (const nlohmann::json& item : document.value(resumes_key, nlohmann::json::array()))
+    resumes.push_back({item.at(0), item.at(1), item.at(2)});
+  return resumes;
+}
+
 auto get_fields(auto& record) {
   auto& fingerprint = record.fingerprint;
   return std::tie(record.absent_position, record.present_position, record.read_position, fingerprint.size,
@@ -44,6 +51,8 @@ bool has_equal_content(const Fingerprint& left, const Fingerprint& right) {
 }
 
 }  // namespace
+
+std::vector<Resume> list_resumes(std::string_view bytes) { return decode_resumes(decode_document(bytes)); }
 
 bool has_used_outputs(std::string_view bytes) { return decode_document(bytes).contains(output_use_key); }
 
@@ -176,7 +185,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   std::erase_if(writer_records_.skipped_versions, [&](std::uint64_t version) { return version > position; });
   has_used_outputs_ |= document.contains(output_use_key);
   is_resume_ = is_resume;
-  resumes_ = document.value(resumes_key, std::vector<Resume>());
+  resumes_ = decode_resumes(document);
   if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch});
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -215,17 +224,12 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
 }
 
 bool InputRecords::is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const {
-  return std::ranges::any_of(resumes_, [&](const Resume& resume) {
-    const auto [start_position, origin_epoch, first_epoch] = resume;
-    return epoch < first_epoch && (epoch > origin_epoch || position >= start_position);
-  });
+  return std::ranges::any_of(resumes_, [&](const Resume& resume) { return resume.abandons_task(position, epoch); });
 }
 
 bool InputRecords::precedes_upgrade(std::uint64_t position) const {
-  return std::ranges::any_of(resumes_, [&](const Resume& resume) {
-    const auto [start_position, origin_epoch, first_epoch] = resume;
-    return origin_epoch == 0 && position < start_position;
-  });
+  return std::ranges::any_of(
+      resumes_, [&](const Resume& resume) { return resume.origin_epoch == 0 && position < resume.start_position; });
 }
 
 bool InputRecords::has_all_inputs() const {
@@ -315,7 +319,8 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
   if (has_used_outputs_) document[output_use_key] = true;
-  if (!resumes_.empty()) document[resumes_key] = resumes_;
+  for (const Resume& resume : resumes_)
+    document[resumes_key].push_back({resume.start_position, resume.origin_epoch, resume.first_epoch});
   nlohmann::json& directories = document[directories_key] = nlohmann::json::array({working_directory_});
   for (const std::string& directory : former_directories_) {
     if (directories.size() <= max_former_directory_count) directories.push_back(directory);

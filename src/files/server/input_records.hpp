@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <set>
@@ -50,6 +49,20 @@ struct WriterRecords {
   std::string original_sizes;  ///< See OriginalSizes.
 };
 
+/// A start of the run from the checkpoint of an earlier invocation.
+struct Resume {
+  std::uint64_t start_position = 0;
+  std::uint64_t origin_epoch = 0;  ///< Of that checkpoint.
+  std::uint64_t first_epoch = 0;
+
+  /// Whether the task that `epoch` has run at `position` is outside the history that this resume continues.
+  [[nodiscard]] bool abandons_task(std::uint64_t position, std::uint64_t epoch) const {
+    return epoch < first_epoch && (epoch > origin_epoch || position >= start_position);
+  }
+};
+
+/// The resumes in the history of the checkpoint with the encoded records `bytes`, in their order.
+std::vector<Resume> list_resumes(std::string_view bytes);
 /// Whether the encoded records of a checkpoint follow a call of record_output_use().
 bool has_used_outputs(std::string_view bytes);
 
@@ -107,8 +120,6 @@ class InputRecords {
 
  private:
   using Records = std::map<std::string, InputRecord>;
-  /// The position and the origin epoch of the checkpoint, and the epoch that has continued it.
-  using Resume = std::array<std::uint64_t, 3>;
 
   void add_own_record(const std::string& path, InputRecord record);
   /// Repeats the known records of files outside the working directory for the paths to which they may have moved.

@@ -57,11 +57,13 @@ std::uint64_t PublishedOutputs::hash_real_file(const std::string& path) {
   return job.hash.get();
 }
 
-bool PublishedOutputs::has_other_content(const std::string& path, std::uint64_t position) {
+bool PublishedOutputs::has_other_content(const std::string& path, const FileView::Usage& usage) {
+  const std::uint64_t position = usage.output_task_position;
   const std::optional<Record> record = read_record(path);
   if (!record) return false;
   if (position >= record->first_position && position <= record->last.position)
     return hash_real_file(path) != record->last.hash;
+  if (usage.is_output_predicated && position > record->last.position) return false;
   if (record->last.is_delivered) return false;  // The publisher compares the file with the checkpoint's copies.
   // The journal is from another time than the checkpoint, unless another machine has published that version.
   return view_.options.writer_notes == nullptr || hash_real_file(path) == record->last.hash;

@@ -21,9 +21,9 @@ class PublishedOutputs {
 
   void add_output(const std::string& path, const Publication& publication);
   void remove_output(const std::string& path);
-  /// Whether the real `path` is known to differ from what the task at `position` has written. Throws RetryRequest
+  /// Whether the real `path` is known to differ from the latest output in `usage`. Throws RetryRequest
   /// while a background thread hashes it.
-  bool has_other_content(const std::string& path, std::uint64_t position);
+  bool has_other_content(const std::string& path, const FileView::Usage& usage);
 
  private:
   /// Consecutive publications with equal content.

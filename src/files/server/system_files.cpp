@@ -197,6 +197,10 @@ std::optional<std::int64_t> read_directory_time(const std::string& path) {
   return status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec;
 }
 
+std::int64_t read_modification_time(const std::string& path) {
+  return read_directory_time(path).value_or(read_attributes(path).modification_time);
+}
+
 std::int64_t read_change_time(const std::string& path) {
   struct stat status {};
   stat(path.c_str(), &status);

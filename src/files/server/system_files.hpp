@@ -48,6 +48,8 @@ bool are_on_same_mount(const std::string& path, const std::string& other_path);
 bool has_link_above(const std::string& path);
 /// Returns nothing unless `path` is a directory.
 std::optional<std::int64_t> read_directory_time(const std::string& path);
+/// Of a file or a directory.
+std::int64_t read_modification_time(const std::string& path);
 /// Returns the time of the last status change, or 0 if `path` is missing.
 std::int64_t read_change_time(const std::string& path);
 void set_modification_time(const std::string& path, std::int64_t time);

@@ -10,6 +10,9 @@ namespace {
 /// A journal that has no writer after this time is on another file system than the writer's.
 constexpr std::uint64_t claim_timeout_milliseconds = 2000;
 constexpr std::uint64_t progress_timeout_milliseconds = 60'000;
+constexpr std::size_t max_launch_time_count = 16384;
+/// Of the clock from which a file system takes its times.
+constexpr std::int64_t max_clock_tick_nanoseconds = 10'000'000;
 
 std::string format_point_path(std::string path, std::uint64_t point_count, std::uint64_t point) {
   if (const std::size_t offset = path.find("{}"); point_count != 0 && offset != std::string::npos)
@@ -31,8 +34,9 @@ std::string TaskOutputs::resolve_program_links(const std::string& path, std::uin
 }
 
 std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
-                                        const Access& access) {
-  OutputDeclaration output{path, point_count, access.caller.position, is_store, false, access.caller.position};
+                                        bool is_predicated, const Access& access) {
+  OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
+                           is_predicated};
   const std::string first_path = format_point_path(path, point_count, 0);
   check_enclosing_stores(output);
   fetch_enclosing_stores(first_path);
@@ -64,13 +68,37 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
       declared_outputs_.back().point_count == point_count) {
     declared_outputs_.back().position = output.position;
     declared_outputs_.back().is_new_path = false;
+    declared_outputs_.back().is_predicated = is_predicated;
   } else if (!is_visible) {
     declared_outputs_.push_back(output);
   } else {
     add_declared_outputs();
     add_output(output, view_.role.is_writer());
   }
+  if (view_.role.is_writer()) add_launch_time(output);
   return resolve_program_links(path, point_count);
+}
+
+void TaskOutputs::add_launch_time(const OutputDeclaration& output) {
+  while (!launch_times_.empty() && launch_times_.back().end_position > output.position) launch_times_.pop_back();
+  if (launch_times_.size() == max_launch_time_count) launch_times_.pop_front();
+  launch_times_.push_back(
+      {output.position, output.position + std::max<std::uint64_t>(output.point_count, 1), get_file_time()});
+}
+
+void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t position) const {
+  const auto launch = std::ranges::upper_bound(launch_times_, position, {}, &LaunchTime::end_position);
+  if (launch == launch_times_.end() || launch->position > position) return;
+  const std::int64_t write_time = read_modification_time(staging_path);
+  if (write_time <= launch->time) return;
+  // The status change shows the clock of the file system, which on another machine may be ahead of this one's.
+  const std::int64_t local_time = get_file_time();
+  set_modification_time(staging_path, write_time);
+  const std::int64_t change_time = read_change_time(staging_path);
+  const std::int64_t clock_offset =
+      change_time > get_file_time() ? change_time - local_time + max_clock_tick_nanoseconds : 0;
+  if (write_time <= change_time && launch->time + clock_offset < write_time)
+    set_modification_time(staging_path, launch->time + clock_offset);
 }
 
 bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
@@ -209,6 +237,9 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
                                {}};
     view_.usages[file.path].output_version = output.position + 1;
+    view_.usages[file.path].output_task_position =
+        output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
+    view_.usages[file.path].is_output_predicated = output.is_predicated;
     view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());

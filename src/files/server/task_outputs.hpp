@@ -12,7 +12,11 @@ class TaskOutputs {
 
   /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
   /// Returns the text of the reply: see Operation::declare_output.
-  std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
+  std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, bool is_predicated,
+                             const Access& access);
+  /// Gives the staged output of the task at `position` the time of its launch, so that the modification times of files
+  /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
+  void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to
@@ -27,6 +31,12 @@ class TaskOutputs {
     bool is_store;
     bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
+    bool is_predicated;
+  };
+  struct LaunchTime {
+    std::uint64_t position;
+    std::uint64_t end_position;
+    std::int64_t time;  ///< From get_file_time().
   };
 
   /// A task stages its file beside the real path, so that must lead where it does in the view. The writer ensures that,
@@ -40,6 +50,7 @@ class TaskOutputs {
   /// Under `--output-location local`, throws RetryRequest until the writer's machine has the stores above `path`. A
   /// later delivery would replace the directory in which the task stages its file.
   void fetch_enclosing_stores(const std::string& path);
+  void add_launch_time(const OutputDeclaration& output);
   /// Whether the view may know the path of any point of an index launch.
   bool has_used_point(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
@@ -50,7 +61,8 @@ class TaskOutputs {
   std::vector<OutputDeclaration> declared_outputs_;
   /// The originals that the program has read before it became the writer, each with the position of its output.
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
-  std::set<std::string> store_paths_;  ///< Of the stores that this process has declared while it executed.
+  std::set<std::string> store_paths_;    ///< Of the stores that this process has declared while it executed.
+  std::deque<LaunchTime> launch_times_;  ///< Of the writer's latest launches with outputs, by position.
   bool is_journal_private_ = false;
 };
 

@@ -299,13 +299,13 @@ FileState ViewEditor::locate_real_inode(FileState source, const std::string& pat
   return source;
 }
 
-void ViewEditor::link_version(const FileState& source, const std::string& path) {
+void ViewEditor::link_version(const FileState& source, const std::string& path, bool should_copy) {
   if (source.location.empty()) {
     throw Error(fmt::format("the program renames {} to {}, but the machine of rank 0 does not have that file",
                             view_.format_path(source.first_path), view_.format_path(path)));
   }
   const std::string location = real_files_.allocate_location(path);
-  link_or_copy_file(source.location, location, view_.format_path(path));
+  (should_copy ? copy_file : link_or_copy_file)(source.location, location, view_.format_path(path));
   if (read_file_id(location) != read_file_id(source.location)) sync_regular_file(location);
   real_files_.move_copy(location, path);
 }
@@ -378,7 +378,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
   retire_entry(destination, access);
   const bool is_writer = changes_real_entries();
   if (source.is_versioned()) {
-    if (is_writer) link_version(source, destination.path);
+    if (is_writer) link_version(locate_real_inode(source, source.path), destination.path);
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
   } else if (source.location == source.path && view_.role.is_writer()) {
@@ -441,6 +441,28 @@ void ViewEditor::install_copy(const std::string& path, FileView::Change& change)
   real_files_.move_copy(location, path);
 }
 
+void ViewEditor::restore_copy_times() {
+  constexpr std::int64_t time_step_nanoseconds = 1000;  // A time in seconds as a double resolves this much.
+  std::multimap<std::int64_t, std::string, std::greater<>> paths_by_time;
+  for (const auto& [path, change] : view_.changes) {
+    if (change.kind == FileKind::regular && !change.location.empty() && change.location != path)
+      paths_by_time.emplace(read_attributes(change.location).modification_time, path);
+  }
+  std::int64_t max_time = INT64_MAX;
+  for (const auto& [copy_time, path] : paths_by_time) {
+    const std::string& location = view_.changes.at(path).location;
+    const FileAttributes real = read_attributes(path);
+    if (real.modification_time == copy_time) continue;  // The program has set that time, or has not changed the file.
+    std::int64_t time = std::min(copy_time, max_time);
+    if (real.kind == FileKind::regular && real.modification_time < time && real != view_.find_original(path) &&
+        real.size == read_attributes(location).size && is_prefix_of(location, path))
+      time = real.modification_time;
+    if (time == copy_time) continue;
+    set_modification_time(location, time);
+    max_time = time - time_step_nanoseconds;
+  }
+}
+
 void ViewEditor::install_version(const std::string& path) {
   FileState source = view_.resolve_path(path, false, internal_access);
   const std::string restored_location = output_history_.take_restored_file(path);
@@ -483,7 +505,9 @@ void ViewEditor::link_tree(const FileState& file) {
     if (read_attributes(file.path) == file) return;
     back_up_file(view_, file.path, file.location);
     real_files_.prepare_removal(file.path);  // Before the temporary file of link_version() changes the store.
-    return link_version(file, file.path);
+    // Compressors refuse a file that has a second link. FileView::keep_version() separates only the others at a read.
+    const KeptVersion* kept = view_.journal.find_version(file.first_path, file.version);
+    return link_version(file, file.path, kept != nullptr && kept->is_permanent);
   }
   for (const auto& [name, kind] : view_.list_directory(file, internal_access))
     link_tree(view_.resolve_entry(file, name, internal_access));
@@ -517,6 +541,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   for (const auto& [path, change] : view_.changes) keep_original(path, change);
   view_.journal.prepare_sync()();
   directory_attributes_.make_writable();
+  restore_copy_times();
 
   for (auto& [path, change] : view_.changes) {
     if (change.source == FileSource::program && change.kind == FileKind::directory) {

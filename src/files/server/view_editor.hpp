@@ -108,7 +108,7 @@ class ViewEditor {
   /// content. The journal's file may be a copy, so a link to that would be a separate inode.
   FileState locate_real_inode(FileState source, const std::string& path);
   /// Gives the original or output `source` the further path `path`.
-  void link_version(const FileState& source, const std::string& path);
+  void link_version(const FileState& source, const std::string& path, bool should_copy = false);
   void keep_original(const std::string& path, const FileView::Change& change);
   /// Gives a renamed or linked original or output its path `path`.
   void install_version(const std::string& path);
@@ -118,6 +118,9 @@ class ViewEditor {
   /// Puts the output at `path` back, if an earlier invocation has renamed or removed it after this epoch's checkpoint.
   void restore_ended_output(const std::string& path, std::uint64_t version);
   void install_removal(const std::string& path, const FileView::Change& change);
+  /// A copy that equals an earlier writer's file gets the time of that, so that it stays older than the outputs that
+  /// followed it. The copies that the program has written before it stay older too.
+  void restore_copy_times();
   void install_copy(const std::string& path, FileView::Change& change);
 
   FileView& view_;

@@ -1,0 +1,14 @@
+# A regenerated file became newer than the outputs that followed it
+
+Case: models-recovery-changes-file-times. Found by a model tester of the part `models`.
+
+**Symptom.** After one recovery, `find out -newer start.stamp` omitted the outputs before the checkpoint, with status 0.
+
+**Cause.** The fast-forward wrote the stamp again, and its copy was installed with the present time.
+
+**Fix.** A copy that equals the earlier writer's file gets the time of that. The copies that the program had written before it are made older still.
+
+**Cost.** A second comparison of each regenerated file that has its predecessor's size.
+
+**What remains.** A comparison of times within the fast-forward sees the present ones. So does any on a machine that lacks the earlier file, and one of
+a file that the failed epoch has changed after the checkpoint. Recording all times in the checkpoint would make it grow with each file.
