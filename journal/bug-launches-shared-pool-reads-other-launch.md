@@ -11,4 +11,4 @@ model tester of the part `launches`.
 
 **Cost.** A task's private thread cannot be told from a shared pool, so it causes the same restart. OpenMP's threads do not.
 
-**Not covered.** The environment, the umask and the kept descriptors of such a pool, and its use by `main` while its creator runs a task.
+**Not covered.** The umask and the kept descriptors of such a pool, and its use by `main` while its creator runs a task.

@@ -104,6 +104,9 @@ enum class Operation : std::uint8_t {
   /// predicated launch. Returns the absolute path if it has a symbolic link of the program, which may change before the
   /// task runs.
   declare_output,
+  /// A thread that may work for a task reads the environment variable that the path names, and that the program has
+  /// changed at the position `value`.
+  check_variable,
   prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.

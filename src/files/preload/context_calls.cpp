@@ -22,6 +22,7 @@ struct EarlierVariable {
 };
 
 EarlierVariable* newest_variable = nullptr;
+std::atomic<bool> has_kept_variables;
 pthread_mutex_t variable_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 void lock_variables() { pthread_mutex_lock(&variable_mutex); }
@@ -51,6 +52,7 @@ void keep_variable(const char* text, const Caller& caller) {
     *variable = {newest_variable, caller.position, find_assignment(name)};
     std::memcpy(variable->get_name(), name.data(), name.size());
     newest_variable = variable;
+    has_kept_variables = true;
   }
   EarlierVariable** link = &newest_variable;
   while (*link != nullptr && (*link)->end_position > caller.oldest_task_position) link = &(*link)->older;
@@ -84,6 +86,24 @@ void read_launch_variables(const Read& read, const Visit& visit) {
     visit(*variable);
   }
   unlock_variables();
+}
+
+/// A thread that runs no task itself may work for any. Returns when all of those would get the same value of `name`.
+void check_variable(const char* name) {
+  if (!has_kept_variables) return;
+  const Caller caller = describe_caller();
+  const bool is_shared = caller.running_positions.first < caller.running_positions.last;
+  if (!is_shared && caller.seen_position == 0) return;
+  const PositionRange range =
+      is_shared ? caller.running_positions : PositionRange{caller.oldest_task_position, max_position};
+  std::uint64_t position = 0;
+  lock_variables();
+  for (EarlierVariable* variable = newest_variable; variable != nullptr && position == 0; variable = variable->older) {
+    if (variable->end_position <= range.last && std::strcmp(variable->get_name(), name) == 0)
+      position = variable->end_position;
+  }
+  unlock_variables();
+  if (position > range.first) const ServerCall reply(Operation::check_variable, {AT_FDCWD, name}, 0, position);
 }
 
 }  // namespace
@@ -123,6 +143,7 @@ extern "C" {
 
 // An allocator may call this while dlsym() allocates, so it does not use the C library's definition.
 char* getenv(const char* name) noexcept {
+  check_variable(name);
   char* assignment = nullptr;
   const auto find_present = [&] { assignment = *name != '\0' ? find_assignment(name) : nullptr; };
   if (is_in_task()) {

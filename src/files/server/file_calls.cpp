@@ -257,7 +257,10 @@ std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const A
 
 void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
                                  std::uint64_t token, const Access& access) {
-  SharedFiles::ReadMapping mapping{read_file_id(descriptor_path), end_offset, "a file", token != 0};
+  const std::string location = fs::read_symlink(descriptor_path);
+  SharedFiles::ReadMapping mapping{
+      read_file_id(descriptor_path), end_offset,
+      is_within(location, view_.options.private_directory) ? "a file" : view_.format_path(location), token != 0};
   const Caller& caller = access.caller;
   const TaskInputs::Copy* copy = is_input_token(token) ? task_inputs_.find_copy(token) : nullptr;
   if (copy != nullptr && copy->position <= caller.position) token = copy->snapshot_token;

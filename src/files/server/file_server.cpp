@@ -405,7 +405,13 @@ FileReply FileServer::handle_request(Request request) {
   };
   switch (request.operation) {
     case Operation::get_working_directory:
-      return {.text = get_absolute_path(request, 0)};
+    case Operation::check_variable: {
+      const std::string text =
+          request.operation == Operation::check_variable ? request.paths[0] : get_absolute_path(request, 0);
+      if (const std::uint64_t position = find_ambiguous_position(request, text, access))
+        return {.outcome = Outcome::ambiguous, .value = position};
+      return {.text = text};
+    }
     case Operation::declare_output:
       return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
                                               request.flags == O_DIRECTORY, request.size != 0, access)};
@@ -577,8 +583,7 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
                                                std::uint64_t last_position) {
   const bool is_read = request.operation == Operation::open && (request.flags & (O_WRONLY | O_CREAT | O_TRUNC)) == 0;
   const bool is_listing = request.operation == Operation::list_directory;
-  if (view_.role.are_launches_synchronous || (!is_read && !is_listing && request.operation != Operation::look_up))
-    return 0;
+  if (!is_read && !is_listing && request.operation != Operation::look_up) return 0;
   std::vector<FileState> files;
   const FileState file = view_.resolve_path(path, true, access, &files);
   files.push_back(file);
@@ -607,26 +612,36 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
   return std::max(position, editor_.get_content_history().get_end_position(file, last_position));
 }
 
+std::uint64_t FileServer::find_directory_change(const Request& request, std::uint64_t last_position) {
+  if (request.paths[0].starts_with('/') || request.directories[0] != AT_FDCWD || contexts_.is_empty()) return 0;
+  return contexts_.find_directory_change(last_position, read_directory_path(request.pid, AT_FDCWD));
+}
+
 std::uint64_t FileServer::find_ambiguous_position(const Request& request, const std::string& path,
                                                   const Access& access) {
   const Caller& caller = request.caller;
+  const bool is_variable = request.operation == Operation::check_variable;
+  const auto find_position = [&](const Access& view_access, std::uint64_t last_position) {
+    if (is_variable) return request.value;
+    return std::max(find_directory_change(request, last_position),
+                    find_change_position(request, path, view_access, last_position));
+  };
   const auto [first_position, last_position] = caller.running_positions;
   std::uint64_t position = 0;
   bool is_conflict = false;
+  if (view_.role.are_launches_synchronous) return 0;
   if (first_position < last_position) {
     // Each of those tasks may be waiting for a thread of its own, so this one cannot wait for their end.
-    is_conflict = find_change_position(request, path, internal_access, last_position) > first_position ||
-                  find_change_position(request, path, access, last_position) > first_position ||
-                  (!request.paths[0].starts_with('/') && request.directories[0] == AT_FDCWD &&
-                   contexts_.has_directory_changed(first_position, last_position));
+    is_conflict = find_position(internal_access, last_position) > first_position ||
+                  find_position(access, last_position) > first_position;
   } else if (caller.seen_position != 0 && caller.has_unfinished_tasks() && request.have_tasks_finished != true) {
-    position = find_change_position(request, path, internal_access, max_position);
+    position = find_position(internal_access, max_position);
     is_conflict = position != 0 && request.have_tasks_finished == false;
   }
   if (!is_conflict) return position;
   throw LaunchConflictError(
       fmt::format("a thread that may work for a task uses {}, which has changed since the launch of that task",
-                  view_.format_path(path)));
+                  is_variable ? "the variable " + path : view_.format_path(path)));
 }
 
 FileReply FileServer::handle_output_request(const Request& request) {

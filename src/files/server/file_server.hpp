@@ -76,6 +76,8 @@ class FileServer {
   /// Returns the position of the last change up to `last_position` that affects the reply to `request`, or 0.
   std::uint64_t find_change_position(const Request& request, const std::string& path, const Access& access,
                                      std::uint64_t last_position);
+  /// The same for the working directory.
+  std::uint64_t find_directory_change(const Request& request, std::uint64_t last_position);
   void record_shared_file(const Request& request);
   /// See Operation::report_protection.
   void record_protection(const Request& request, const Access& access);

@@ -32,9 +32,14 @@ const LaunchContexts::Context* LaunchContexts::find_context(ContextPart part, co
   return &*context;
 }
 
-bool LaunchContexts::has_directory_changed(std::uint64_t first_position, std::uint64_t last_position) const {
-  const auto context = std::ranges::upper_bound(contexts_, first_position, {}, &Context::end_position);
-  return context != contexts_.end() && context->end_position <= last_position;
+std::uint64_t LaunchContexts::find_directory_change(std::uint64_t last_position,
+                                                    std::string_view present_directory) const {
+  std::string_view later_directory = present_directory;
+  for (auto context = contexts_.rbegin(); context != contexts_.rend(); ++context) {
+    if (context->end_position <= last_position && context->directory != later_directory) return context->end_position;
+    later_directory = context->directory;
+  }
+  return 0;
 }
 
 void LaunchContexts::release_contexts(std::uint64_t position) {

@@ -23,8 +23,10 @@ class LaunchContexts {
   void add_task_change(ContextPart part, const Access& access);
   /// Returns null if the process of `access` has the right value of `part`.
   [[nodiscard]] const Context* find_context(ContextPart part, const Access& access) const;
-  /// Whether the launches from `first_position` to `last_position` may have different working directories.
-  [[nodiscard]] bool has_directory_changed(std::uint64_t first_position, std::uint64_t last_position) const;
+  [[nodiscard]] bool is_empty() const { return contexts_.empty(); }
+  /// Returns the position of the last change of the working directory up to `last_position`, or 0.
+  [[nodiscard]] std::uint64_t find_directory_change(std::uint64_t last_position,
+                                                    std::string_view present_directory) const;
   /// The tasks before `position` have finished.
   void release_contexts(std::uint64_t position);
 

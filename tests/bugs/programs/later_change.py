@@ -12,6 +12,10 @@ import reprise
 def read_wind(kind: str) -> int:
     if kind == "environment":
         return int(os.environ["WIND"])
+    if kind == "pool-environment":
+        return int(pool.submit(os.environ.__getitem__, "WIND").result())
+    if kind == "pool-directory":
+        return int(pool.submit(Path.cwd).result().name)
     if kind == "mode":
         return os.stat("mesh.txt").st_mode & 0o7
     return int(pool.submit(Path("wind.txt").read_text).result() if kind == "pool" else Path("wind.txt").read_text())
@@ -26,8 +30,14 @@ def set_wind(value: int) -> None:
     os.environ["WIND"] = str(value)
     Path("wind.txt").write_text(str(value))
     os.chmod("mesh.txt", 0o640 + value)
+    if sys.argv[1] == "pool-directory":
+        directory = start_directory / str(value)
+        directory.mkdir()
+        (directory / "mesh.txt").touch()
+        os.chdir(directory)
 
 
+start_directory = Path.cwd()
 pool = ThreadPoolExecutor(1)
 pool.submit(int).result()
 runtime = reprise.Runtime()
