@@ -10,5 +10,7 @@
   src/files/preload/attribute_calls.cpp:34-42 does not hide that link.
 - Fix: the `stat` functions report at most the link count that the original had, unless the program has linked it. For a descriptor of a file
   with several links, that takes a request.
+- Second cause, in one run of ten under load: another node took the link count from the real file after rank 0 had linked it. It now reads the
+  journal when that count changes, and a note names the link that has no entry yet. The note costs two calls for each kept file.
 - Rejected: a copy in place of the link, which would make the rename of a large log or directory copy all of it.
 - Not covered: after the run, the file has the second link until the run directory is removed or overwritten.

@@ -322,7 +322,10 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   Usage& usage = usages[path];
   // The writer adds to the journal first, so the real file is the right version if the journal has none after this
   // look. Its copy differs only in the inode at first.
-  if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode) {
+  if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode ||
+      usage.confirmed_attributes->link_count != attributes.link_count) {
+    if (attributes.kind == FileKind::regular && attributes.link_count > 1 && !role.is_writer())
+      attributes.link_count = journal.count_links_without_last_content(path).value_or(attributes.link_count);
     if (journal.read_new_entries(path)) return false;
     // Only a failed epoch or another branch leaves the files of later launches.
     if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && file.source == FileSource::original &&

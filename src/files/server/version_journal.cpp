@@ -30,6 +30,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptVersion, kind, mode, size, modification_t
 
 namespace {
 
+/// A symbolic link to the content that the writer has last linked, or is about to link.
+constexpr const char* last_content_note_name = "last-content";
+
 namespace fs = std::filesystem;
 
 /// An entry is [type, epoch, path, ...].
@@ -571,10 +574,24 @@ void VersionJournal::add_first_attributes(const std::string& path, std::uint64_t
                 attributes.modification_time});
 }
 
+std::optional<std::uint64_t> VersionJournal::count_links_without_last_content(const std::string& path) {
+  open_directory();
+  struct stat status {};
+  if (stat((directory_ / "notes" / last_content_note_name).c_str(), &status) != 0 ||
+      FileId{status.st_dev, status.st_ino} != read_file_id(path))
+    return std::nullopt;
+  return status.st_nlink - 1;
+}
+
 std::string VersionJournal::keep_content(const std::string& location, const std::string& path,
                                          KeepingMethod method) try {
   std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
   const Path content_path = directory_ / "content" / name;
+  if (method != KeepingMethod::copy) {
+    const Path note_path = directory_ / "notes" / last_content_note_name;
+    unlink(note_path.c_str());
+    std::ignore = symlink(("../content/" + name).c_str(), note_path.c_str());
+  }
   if (method == KeepingMethod::copy || link(location.c_str(), content_path.c_str()) != 0) {
     if (method == KeepingMethod::link) return "";
     copy_file(location, content_path, path);

@@ -134,6 +134,8 @@ class VersionJournal {
   [[nodiscard]] std::string get_marker_path(const std::string& path) const;
   /// Adds the file at `location`, and returns its name in the journal, or an empty text if no link is possible.
   std::string keep_content(const std::string& location, const std::string& path, KeepingMethod method);
+  /// The writer links a content before it adds the entry. Returns nothing unless `path` has the inode of the last one.
+  std::optional<std::uint64_t> count_links_without_last_content(const std::string& path);
   /// Replaces the kept files that are hard links of `path` by durable copies.
   void separate_contents(const std::string& path);
   /// Deletes the content that none of `kept_checkpoints`, nor a later one than the first of them, needs.
