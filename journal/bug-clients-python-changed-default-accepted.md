@@ -9,5 +9,10 @@
   such as `time.time()` may differ there without changing a result.
 - Further case: clients-python-changed-decorator-accepted
 - Cost: A resume with a changed default that affects no result, such as a verbosity or a start time, needs `--accept-changed-program`.
-- Remainder: Not compared are mutable values, variables that the decorator assigns, functions of one name whose values vary within the
-  run, and global variables, as in the other languages.
+- Second fix: A model tester of the part `defaults` found three gaps. A name now has a hash for each of up to 32 variants, named tuples
+  count, and a loop-state jump compares the functions that exist then. It refuses only if variants of the checkpoint are missing and as
+  many unknown ones exist, so a function that the loop defines, or one that is not yet launched, passes.
+- Its cases: defaults-task-variants-accept-changed-default, defaults-named-tuple-default-not-compared,
+  defaults-loop-jump-accepts-changed-default
+- Remainder: Not compared are other objects, variables that the decorator assigns, variants after the 32nd, functions that skipped
+  iterations define, and global variables, as in the other languages.

@@ -3,9 +3,14 @@
 
 #include <cstddef>
 
+#include "identity/program_identity.hpp"
+
 /// Passes `size` bytes at `values` to ProgramIdentity::add_bound_values() for the next launch. A refusal fails the run
 /// and throws reprise::Error.
 extern "C" void reprise_declare_bound_values(const char* task_name, const char* values, std::size_t size);
+
+/// Calls ProgramIdentity::check_skipped_bound_values(). A refusal has the same effect.
+extern "C" void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& list_values);
 
 /// Whether this thread runs a task, and other threads may run the program or other tasks meanwhile.
 extern "C" bool reprise_is_in_concurrent_task();

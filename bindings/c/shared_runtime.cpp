@@ -148,6 +148,12 @@ void reprise_declare_bound_values(const char* task_name, const char* values, std
   });
 }
 
+void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& list_values) {
+  reprise::detail::Frontend& frontend = get_binding_state().frontend;
+  if (!frontend.context.identity) return;
+  frontend.call_backend([&](const auto&) { frontend.context.identity->check_skipped_bound_values(list_values); });
+}
+
 bool reprise_is_in_concurrent_task() { return reprise::active_task.type != nullptr && has_several_workers; }
 
 void reprise_record_python_exception() {

@@ -325,6 +325,14 @@ PYBIND11_MODULE(_reprise, module) {
   module.def("finish_runtime", &finish_runtime);
   module.def("record_exception", &reprise_record_python_exception);
   module.def("destroy_released_closures", &Closure::destroy_released);
+  module.def("check_skipped_bound_values", [](const py::function& list_values) {
+    call_runtime([&](Runtime&, CallSite) {
+      reprise_check_skipped_bound_values([&](const std::string& task_name) {
+        const py::gil_scoped_acquire gil;
+        return list_values(task_name).cast<std::vector<std::string>>();
+      });
+    });
+  });
   module.def("is_in_concurrent_task", &reprise_is_in_concurrent_task);
   module.def("find_launch_variable", &find_launch_variable);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);

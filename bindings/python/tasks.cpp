@@ -266,7 +266,10 @@ class LaunchEncoder {
   Parameter add_argument(std::size_t index, py::handle argument) {
     const Parameter kind = task_.parameters[index];
     if (kind == Parameter::output_file) {
-      output_path = call_package("os", "fsencode", argument).cast<std::string>();
+      const std::string previous_path =
+          std::exchange(output_path, call_package("os", "fsencode", argument).cast<std::string>());
+      if (!previous_path.empty() && previous_path != output_path)
+        throw py::type_error("the task " + task_.name + " has several OutputFile parameters, but may have only one");
       if (output_path.empty()) throw py::value_error("the output path of " + task_.name + " is empty");
     } else if (const auto privilege = find_privilege(kind)) {
       py::detail::make_caster<PythonAccess> caster;

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <vector>
 
 #include "encoding/document.hpp"
@@ -15,8 +16,10 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_listed_name_count = 6;
-/// The hash of ComponentKind::bound_values if the functions of one name differ, as those that a loop defines may.
-constexpr std::uint64_t varying_values_hash = 0;
+/// For each task name. A loop may define any number of functions, and the later ones share `omitted_values_hash`.
+constexpr std::size_t max_bound_value_count = 32;
+constexpr std::uint64_t omitted_values_hash = 0;
+constexpr std::size_t hash_digit_count = 16;
 
 using Names = std::vector<std::string>;
 
@@ -41,9 +44,13 @@ void append_missing_code(const ComponentHashes& expected, const ComponentHashes&
   }
 }
 
-void merge_bound_values(ComponentHashes& components, const ComponentHashes::key_type& key, std::uint64_t hash) {
-  std::uint64_t& known_hash = components.emplace(key, hash).first->second;
-  if (known_hash != hash) known_hash = varying_values_hash;
+std::uint64_t hash_values(std::string_view values) { return XXH3_64bits(values.data(), values.size()); }
+
+[[noreturn]] void refuse_bound_values(std::string_view task_name) {
+  throw Error(
+      fmt::format("cannot resume, because a keyword-only default of the task {}, or a variable of its decorator, "
+                  "differs from that of the checkpoint. Restore it, or pass --resume --accept-changed-program",
+                  task_name));
 }
 
 }  // namespace
@@ -72,6 +79,60 @@ void compare_components(const ComponentHashes& left, const ComponentHashes& righ
   }
 }
 
+void BoundValues::add_values(const std::string& task_name, std::string_view values, std::uint64_t position) {
+  const std::uint64_t hash = hash_values(values);
+  if (const auto task = resumed_positions_.find(task_name); task != resumed_positions_.end()) {
+    const auto omitted = task->second.find(omitted_values_hash);
+    if (task->second.contains(hash)) {
+      launched_hashes_[task_name].insert(hash);
+    } else if (position < (omitted != task->second.end() ? omitted->second : resumed_position_)) {
+      refuse_bound_values(task_name);
+    }
+  }
+  auto& positions = positions_[task_name];
+  positions.emplace(positions.size() < max_bound_value_count || positions.contains(hash) ? hash : omitted_values_hash,
+                    position);
+}
+
+void BoundValues::check_skipped_values(const ListValues& list_values) const {
+  for (const auto& [task_name, positions] : resumed_positions_) {
+    if (positions.contains(omitted_values_hash)) continue;
+    const auto launched = launched_hashes_.find(task_name);
+    auto found_hashes = launched != launched_hashes_.end() ? launched->second : std::set<std::uint64_t>{};
+    std::set<std::uint64_t> new_hashes;
+    for (const std::string& values : list_values(task_name)) {
+      const std::uint64_t hash = hash_values(values);
+      (positions.contains(hash) ? found_hashes : new_hashes).insert(hash);
+    }
+    // The skipped iterations may have defined the missing functions, if too few others exist to replace them.
+    const std::size_t missing_count = positions.size() - found_hashes.size();
+    if (missing_count != 0 && new_hashes.size() >= missing_count) refuse_bound_values(task_name);
+  }
+}
+
+void BoundValues::take_components(ComponentHashes& components, std::uint64_t position, bool is_resume) {
+  resumed_positions_.clear();
+  launched_hashes_.clear();
+  resumed_position_ = position;
+  std::erase_if(components, [&](const auto& component) {
+    const auto& [kind, name] = component.first;
+    if (kind != ComponentKind::bound_values) return false;
+    if (component.second >= position || name.size() < hash_digit_count) return true;
+    const std::string task_name = name.substr(hash_digit_count);
+    const std::uint64_t hash = std::strtoull(name.substr(0, hash_digit_count).c_str(), nullptr, 16);
+    positions_[task_name][hash] = component.second;
+    if (is_resume) resumed_positions_[task_name][hash] = component.second;
+    return true;
+  });
+}
+
+void BoundValues::append_components(ComponentHashes& components) const {
+  for (const auto& [task_name, positions] : positions_) {
+    for (const auto& [hash, position] : positions)
+      components[{ComponentKind::bound_values, fmt::format("{:0{}x}{}", hash, hash_digit_count, task_name)}] = position;
+  }
+}
+
 void ProgramIdentity::merge_components(const ComponentHashes& components, std::string_view parties) {
   const std::scoped_lock lock(mutex_);
   compare_components(known_, components, parties);
@@ -81,7 +142,7 @@ void ProgramIdentity::merge_components(const ComponentHashes& components, std::s
 ComponentHashes ProgramIdentity::get_known_components() {
   const std::scoped_lock lock(mutex_);
   ComponentHashes components = known_;
-  components.insert(bound_values_.begin(), bound_values_.end());
+  bound_values_.append_components(components);
   return components;
 }
 
@@ -115,17 +176,14 @@ void ProgramIdentity::add_components_of_node(const ComponentHashes& components, 
 
 void ProgramIdentity::add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position) {
   const std::scoped_lock lock(mutex_);
-  const std::pair key(ComponentKind::bound_values, task_name);
-  const std::uint64_t hash = XXH3_64bits(values.data(), values.size());
-  if (const auto resumed = resumed_bound_values_.find(key);
-      position < resumed_position_ && resumed != resumed_bound_values_.end() && resumed->second != hash &&
-      resumed->second != varying_values_hash) {
-    throw Error(
-        fmt::format("cannot resume, because a keyword-only default of the task {}, or a variable of its decorator, "
-                    "differs from that of the checkpoint. Restore it, or pass --resume --accept-changed-program",
-                    task_name));
-  }
-  merge_bound_values(bound_values_, key, hash);
+  bound_values_.add_values(task_name, values, position);
+}
+
+void ProgramIdentity::check_skipped_bound_values(const BoundValues::ListValues& list_values) {
+  std::unique_lock lock(mutex_);
+  const BoundValues bound_values = bound_values_;
+  lock.unlock();  // list_values waits for the GIL, whose holder may load a library.
+  bound_values.check_skipped_values(list_values);
 }
 
 void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id,
@@ -139,13 +197,7 @@ void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, s
     return kind == ComponentKind::input_file ||
            (is_resume && (options_.is_changed_program_accepted || kind == ComponentKind::support_code));
   });
-  const ComponentHashes bound_values(components.lower_bound({ComponentKind::bound_values, ""}), components.end());
-  for (const auto& [key, hash] : bound_values) {
-    merge_bound_values(bound_values_, key, hash);
-    components.erase(key);
-  }
-  resumed_bound_values_ = is_resume ? bound_values : ComponentHashes{};
-  resumed_position_ = position;
+  bound_values_.take_components(components, position, is_resume);
   try {
     merge_components(components, "the checkpoint and this process");
   } catch (const Error& error) {

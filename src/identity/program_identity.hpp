@@ -5,9 +5,11 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace reprise {
 
@@ -18,7 +20,7 @@ enum class ComponentKind : std::uint8_t {
   loaded_code,   ///< One of its own libraries that was loaded later, perhaps on some nodes only.
   support_code,  ///< libreprise, or a library of the system.
   input_file,    ///< Only in checkpoints of Reprise 0.3.
-  bound_values   ///< What a Python task receives besides its arguments. Compared only at a resume.
+  bound_values   ///< See BoundValues.
 };
 
 /// The hash of each component, by kind and name.
@@ -31,6 +33,32 @@ ComponentHashes decode_components(std::string_view bytes);
 /// Throws Error, with the names of the components, if `left` and `right` conflict. `parties` completes "... differs
 /// between".
 void compare_components(const ComponentHashes& left, const ComponentHashes& right, std::string_view parties);
+
+/// What Python tasks receive besides their arguments: keyword-only defaults and the variables of decorators. Only a
+/// resume compares them, since they may differ between nodes without an effect on the results.
+class BoundValues {
+ public:
+  /// Returns the encoded values of each existing function with a task's name.
+  using ListValues = std::function<std::vector<std::string>(const std::string& task_name)>;
+
+  /// Records a function that is first launched at `position`. Throws Error if that precedes a resumed checkpoint,
+  /// which has only other values for `task_name`.
+  void add_values(const std::string& task_name, std::string_view values, std::uint64_t position);
+  /// Call after a jump over launches. Throws Error if a task has new values in place of ones of a resumed checkpoint.
+  void check_skipped_values(const ListValues& list_values) const;
+  /// Removes the components of ComponentKind::bound_values from those of a checkpoint at `position`.
+  void take_components(ComponentHashes& components, std::uint64_t position, bool is_resume);
+  void append_components(ComponentHashes& components) const;
+
+ private:
+  /// By task name and hash, the position of the first launch.
+  using Positions = std::map<std::string, std::map<std::uint64_t, std::uint64_t>>;
+
+  Positions positions_;
+  Positions resumed_positions_;
+  std::map<std::string, std::set<std::uint64_t>> launched_hashes_;  ///< Of resumed_positions_, by this process.
+  std::uint64_t resumed_position_ = 0;
+};
 
 /// The components that one process knows of: its own, and those of the checkpoint and of other nodes. Thread-safe.
 /// Every function that adds components throws Error if they conflict with the known ones.
@@ -59,9 +87,9 @@ class ProgramIdentity {
   void add_components_of_node(const ComponentHashes& components, std::uint64_t node_index);
   /// After `--resume`, support code is left out, and so is all code if the user has accepted a changed program.
   void add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id, std::uint64_t position);
-  /// Records the bound values of a function that is first launched at `position`. Throws Error if that precedes a
-  /// resumed checkpoint, up to which all functions called `task_name` had other ones.
+  /// These call the methods of BoundValues.
   void add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position);
+  void check_skipped_bound_values(const BoundValues::ListValues& list_values);
 
  private:
   void merge_components(const ComponentHashes& components, std::string_view parties);
@@ -72,9 +100,7 @@ class ProgramIdentity {
   ComponentHashes known_;
   ComponentHashes new_components_;
   ComponentHashes unmerged_code_;
-  ComponentHashes bound_values_;
-  ComponentHashes resumed_bound_values_;
-  std::uint64_t resumed_position_ = 0;
+  BoundValues bound_values_;
 };
 
 }  // namespace reprise

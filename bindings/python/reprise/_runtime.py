@@ -23,6 +23,7 @@ from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_obj
 from ._modules import declare_modules
 from ._redirection import isolate_redirections
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
+from ._signature import check_skipped_bound_values
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
 Attributes = Mapping[str, str | int | float]
@@ -224,6 +225,7 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
             lambda data: [(decode_dtype(dtype), is_list) for dtype, is_list in marshal.loads(data[8:])[1]])
         if restored is None:
             return counter, *variables
+        check_skipped_bound_values()
         data, futures = restored
         encoded, _, *rest = marshal.loads(data[8:])
         # Reprise 0.4.0 saved no details.

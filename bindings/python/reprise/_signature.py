@@ -4,11 +4,12 @@ import contextlib
 import dis
 import enum
 import functools
+import gc
 import inspect
 import marshal
 import os
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Annotated, Any, NamedTuple, get_args, get_origin
 
 import numpy as np
@@ -70,11 +71,13 @@ def declare_input_file(path: str | os.PathLike[str]) -> None:
     _reprise.declare_input_file(os.fsencode(path))
 
 
-def is_constant(value: Any) -> bool:
-    if type(value) is tuple:
-        return all(map(is_constant, value))
+def encode_constant(value: Any) -> Any:
+    """Returns None for a value that may change."""
+    if isinstance(value, tuple):
+        return tuple(map(encode_constant, value))
     # The bytes of a long double include padding.
-    return type(value) in PLAIN_TYPES or (isinstance(value, np.generic) and value.dtype.char not in "gGV")
+    is_constant = type(value) in PLAIN_TYPES or (isinstance(value, np.generic) and value.dtype.char not in "gGV")
+    return [encode_value(value)] if is_constant else None
 
 
 @functools.lru_cache
@@ -94,8 +97,26 @@ def encode_bound_values(function: Callable[..., Any]) -> bytes:
                 with contextlib.suppress(ValueError):  # The cell is empty.
                     values += [] if name in assigned_names else [(name, cell.cell_contents)]
         function = getattr(function, "__wrapped__", None)  # type: ignore[assignment]
-    constants = [(name, encode_value(value)) for name, value in values if is_constant(value)]
+    constants = [(name, encoded) for name, value in values if (encoded := encode_constant(value)) is not None]
     return marshal.dumps(constants, 2) if constants else b""
+
+
+def get_task_name(function: Callable[..., Any]) -> str:
+    return f"{function.__module__}.{function.__qualname__}".removeprefix("__main__.")
+
+
+def check_skipped_bound_values() -> None:
+    """After a jump over launches, compares the functions that exist with those that the checkpoint has launched."""
+    @functools.cache
+    def list_functions() -> list[FunctionType]:
+        return [candidate for candidate in gc.get_objects() if type(candidate) is FunctionType]
+
+    def list_values(task_name: str) -> list[bytes]:
+        functions = [function for function in list_functions() if get_task_name(function) == task_name]
+        wrapped = [getattr(function, "__wrapped__", None) for function in functions]
+        return list(filter(None, (encode_bound_values(function) for function in functions if function not in wrapped)))
+
+    _reprise.check_skipped_bound_values(list_values)
 
 
 def parse_signature(function: Callable[..., Any]) -> Signature:
@@ -103,7 +124,7 @@ def parse_signature(function: Callable[..., Any]) -> Signature:
     unwrapped = inspect.unwrap(function)
     if inspect.ismethod(function) or not inspect.isfunction(unwrapped):
         raise TypeError(f"a task must be a function, not {function!r}; pass its state as arguments")
-    name = f"{unwrapped.__module__}.{unwrapped.__qualname__}".removeprefix("__main__.")
+    name = get_task_name(unwrapped)
     code = unwrapped.__code__
     if code.co_freevars:
         raise TypeError(f"the task {name} uses {', '.join(code.co_freevars)} of an enclosing function; pass arguments")

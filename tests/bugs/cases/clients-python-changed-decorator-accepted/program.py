@@ -29,12 +29,20 @@ def get_branch(*, value=branch) -> int:
     return value
 
 
-runtime = reprise.Runtime()
-runtime.launch(get_one)
-for step in range(3):
+def define_task(step):
     def get_step(*, value=step) -> int:
         return value
+    return get_step
 
+
+runtime = reprise.Runtime()
+runtime.launch(get_one)
+get_step = define_task(-1)
+step = 0
+while step < 8:
+    step, = runtime.register_loop_state(step)
+    get_step = define_task(step)
     runtime.launch(get_step)
+    step += 1
 runtime.request_checkpoint("spin-up")
 print(runtime.wait(runtime.launch(get_branch)))
