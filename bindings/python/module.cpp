@@ -174,6 +174,8 @@ void define_field_calls(RuntimeClass& type) {
   });
   type.def("_is_replaying_legacy_call",
            wrap_call<>([](Runtime& runtime, CallSite) { return runtime.is_replaying_legacy_call(); }));
+  type.def("_is_replaying_call_before_upgrade",
+           wrap_call<>([](Runtime& runtime, CallSite) { return runtime.is_replaying_call_before_upgrade(); }));
   type.def("_find_box_shape",
            wrap_call<const PythonAccess&>([](Runtime& runtime, CallSite site, const PythonAccess& access) {
              return runtime.find_box_shape(access.field.handle, access.subset, site);

@@ -272,6 +272,8 @@ class Runtime {
   std::optional<std::vector<std::size_t>> find_box_shape(Handle field, Handle subset, CallSite site);
   /// Whether the next call repeats one that Reprise 0.3 ran, and must pass the same bytes to match the checkpoint.
   bool is_replaying_legacy_call();
+  /// The same for Reprise 0.4 and all earlier versions.
+  bool is_replaying_call_before_upgrade();
   void destroy_dynamic_field(Handle field, CallSite site);
   /// The bytes that a read returns.
   std::size_t get_read_size(Handle field, Handle subset, CallSite site);

@@ -117,10 +117,20 @@ void Runtime::finish() {
   if (!is_forked_child()) frontend_->finish();
 }
 
-bool Runtime::is_replaying_legacy_call() {
-  if (frontend_->position < frontend_->legacy_end_position)
-    frontend_->call_backend([](Backend& backend) { backend.flush_launches(); });  // Brings the position up to date.
-  return frontend_->position < frontend_->legacy_end_position;
+namespace {
+
+bool is_next_call_before(detail::Frontend& frontend, std::uint64_t end_position) {
+  if (frontend.position < end_position)
+    frontend.call_backend([](Backend& backend) { backend.flush_launches(); });  // Brings the position up to date.
+  return frontend.position < end_position;
+}
+
+}  // namespace
+
+bool Runtime::is_replaying_legacy_call() { return is_next_call_before(*frontend_, frontend_->legacy_end_position); }
+
+bool Runtime::is_replaying_call_before_upgrade() {
+  return is_next_call_before(*frontend_, frontend_->upgrade_position);
 }
 
 const TaskType& Runtime::define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data,

@@ -133,6 +133,7 @@ std::string encode_metadata(CheckpointMetadata metadata) {
   document["measurements"] = encode_measurements(metadata.measurements);
   if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
   if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
+  document["upgrade_position"] = metadata.upgrade_position;
   if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
     document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
   if (auto& loop = metadata.loop) {
@@ -175,6 +176,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   const auto legacy_end = document.find("legacy_end_position");
   metadata.legacy_end_position =
       legacy_end != document.end() ? std::optional(legacy_end->get<std::uint64_t>()) : std::nullopt;
+  metadata.upgrade_position = document.value("upgrade_position", metadata.stream.position);
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =
         metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());

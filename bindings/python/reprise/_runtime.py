@@ -60,15 +60,19 @@ def convert_attribute(key: str, value: Any) -> str | bytes | int | float:
     return float(value)
 
 
-def convert_attributes(attributes: Attributes | None) -> dict[str, Any]:
-    return {key: convert_attribute(key, value) for key, value in (attributes or {}).items()}
+def convert_attributes(attributes: Attributes | None, is_before_upgrade: bool = False) -> dict[str, Any]:
+    """With `is_before_upgrade`, leaves the conversion to pybind11, as Reprise 0.4.0 did."""
+    items = (attributes or {}).items()
+    if is_before_upgrade:
+        return {key: value.item() if isinstance(value, np.generic) else value for key, value in items}
+    return {key: convert_attribute(key, value) for key, value in items}
 
 
-def convert_fields(fields: Mapping[str, Field | StoredField]) -> list[Any]:
+def convert_fields(fields: Mapping[str, Field | StoredField], is_before_upgrade: bool = False) -> list[Any]:
     converted = []
     for name, field in fields.items():
         stored = field if isinstance(field, StoredField) else StoredField(field)
-        attributes = convert_attributes(stored.attributes)
+        attributes = convert_attributes(stored.attributes, is_before_upgrade)
         converted.append(_reprise.NamedField(name, stored.field, stored.dimensions, stored.shape, attributes))
     return converted
 
@@ -205,7 +209,9 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
     def save_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
                     attributes: Attributes | None = None) -> None:
         """Writes a Zarr store atomically. Does not block."""
-        self._save_fields(os.fsencode(path), convert_fields(fields), convert_attributes(attributes))
+        is_before_upgrade = self._is_replaying_call_before_upgrade()
+        self._save_fields(os.fsencode(path), convert_fields(fields, is_before_upgrade),
+                          convert_attributes(attributes, is_before_upgrade))
 
     def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField]) -> Attributes:
         """Blocks, reads the fields from a Zarr store, and returns its attributes."""
