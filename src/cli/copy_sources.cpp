@@ -56,7 +56,13 @@ class LocalSource final : public CopySource {
     locks_.push_back(exclude_runs(location_.run_directory));
     check_lock(location_.run_directory);
     const std::vector<NodeId> ids = list_node_directories(location_.run_directory);
-    for (const NodeId id : ids) check_lock(get_node_directory(location_.run_directory, id));
+    // The agents that a launcher starts on another host lock only their own directories.
+    const bool has_run_lock = disk_.exists(Path(location_.run_directory) / lock_file_name);
+    for (const NodeId id : ids) {
+      const Path directory = get_node_directory(location_.run_directory, id);
+      if (!has_run_lock) locks_.push_back(exclude_runs(directory));
+      check_lock(directory);
+    }
     states_ = read_stored_states(disk_, location_.run_directory, ids);
     if (const Path directory = location_.checkpoint_directory; !directory.empty()) {
       locks_.push_back(exclude_runs(directory));
