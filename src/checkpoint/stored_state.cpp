@@ -15,7 +15,7 @@ StoredState decode_state(const std::optional<std::string>& body) {
   state.run = fields.at("history");
   state.commands = fields.at("history").value("commands", RunCommands{});
   state.has_rank_zero = fields.at("rank") == 0;
-  state.are_outputs_local = fields.value("are_outputs_local", nlohmann::json()) != false;
+  state.are_outputs_local = fields.value("are_outputs_local", nlohmann::json()) == true;
   state.promised_epoch = fields.at("promised_epoch");
   state.last_epoch = fields.at("last_epoch");
   if (const nlohmann::json& checkpoint = fields.at("checkpoint"); !checkpoint.is_null()) {

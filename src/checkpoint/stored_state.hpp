@@ -15,9 +15,9 @@ struct StoredState {
   std::string record;  ///< From encode_commit_record(), or empty.
   std::uint64_t last_epoch = 0;
   std::uint64_t promised_epoch = 0;
-  RunCommands commands;           ///< Up to `last_epoch`.
-  bool has_rank_zero = false;     ///< In `last_epoch`.
-  bool are_outputs_local = true;  ///< In `last_epoch`. Also true if that is unknown.
+  RunCommands commands;            ///< Up to `last_epoch`.
+  bool has_rank_zero = false;      ///< In `last_epoch`.
+  bool are_outputs_local = false;  ///< In `last_epoch`. Also false in a state of 0.4.0, which does not record it.
 
   [[nodiscard]] StateIdentity get_identity() const { return {node, &run, lineage ? &*lineage : nullptr, last_epoch}; }
 };

@@ -1,10 +1,12 @@
 """Commands that run branching_model.cpp, pause it after a step, and compute its reference result."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 
 from .processes import Process, require, wait_until
+from .runs import Cluster
 from .scenario import Scenario
 
 
@@ -41,3 +43,17 @@ class Model:
 def select_files(files: dict[str, bytes]) -> dict[str, bytes]:
     """Omits the run directory."""
     return {name: content for name, content in files.items() if "run" not in Path(name).parts}
+
+
+def interrupt_cluster(cluster: Cluster, options: list[str], command: list[object], pause_step: int) -> None:
+    """Starts all nodes, and sends SIGINT once the program has completed `pause_step`."""
+    cluster.start_nodes(options, ["env", f"PAUSE_STEP={pause_step}", *command])
+    wait_until(lambda: any("paused" in agent.error for agent in cluster.agents.values()), f"step {pause_step}")
+    for agent in cluster.agents.values():
+        agent.send_signal(signal.SIGINT)
+    cluster.wait_for_exit()
+
+
+def replace_disk(cluster: Cluster, node_index: int) -> None:
+    shutil.rmtree(cluster.get_disk(node_index))
+    cluster.get_working_directory(node_index).mkdir(parents=True)

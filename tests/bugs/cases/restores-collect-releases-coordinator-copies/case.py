@@ -4,26 +4,14 @@ Trigger: on separate disks, a stopped run's delivery is completed with `collect`
 one, and the run is resumed. The control omits `collect`.
 """
 
-import shutil
-import signal
-
-from harness.branching import Model
-from harness.processes import require, wait_until
+from harness.branching import Model, interrupt_cluster, replace_disk
+from harness.processes import require
 from harness.runs import Cluster
 from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference
 from harness.verdict import Verdict
 
 ARGUMENTS = "steps=20 name=10 file=1"
-
-
-def interrupt_cluster(cluster: Cluster, options: list[str], command: list[object], pause_step: int) -> None:
-    """Starts all nodes, and sends SIGINT once the program has completed `pause_step`."""
-    cluster.start_nodes(options, ["env", f"PAUSE_STEP={pause_step}", *command])
-    wait_until(lambda: any("paused" in agent.error for agent in cluster.agents.values()), f"step {pause_step}")
-    for agent in cluster.agents.values():
-        agent.send_signal(signal.SIGINT)
-    cluster.wait_for_exit()
 
 
 def check_resume(scenario: Scenario) -> Verdict:
@@ -33,8 +21,7 @@ def check_resume(scenario: Scenario) -> Verdict:
     cluster = Cluster(scenario, 3)
     interrupt_cluster(cluster, [], command, 12)
     require(scenario.is_control or cluster.collect_outputs() == 0, "collect failed")
-    shutil.rmtree(cluster.get_disk(0))
-    cluster.get_working_directory(0).mkdir(parents=True)
+    replace_disk(cluster, 0)
     status = cluster.run_to_end(["--resume"], ["env", "PAUSE_STEP=0", *command])
     files = cluster.read_files(cluster.find_coordinator())
     actual = f"status {status}, {describe_difference(expected_files, files)}"
