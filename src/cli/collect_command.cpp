@@ -133,7 +133,7 @@ class Collector {
   /// at its path, which only the copies can replace.
   [[nodiscard]] bool has_stale_store(std::span<const OutputRecord> stores, const Path& base_directory) const {
     for (const Machine& machine : std::span(machines_).subspan(1)) {
-      if (!are_outputs_local_ || !machine.may_get_rank_zero || machine.is_skipped) continue;
+      if (!machine.may_get_rank_zero || machine.is_skipped) continue;
       for (const OutputRecord& store : stores) {
         const std::string path = base_directory / store.path;
         const Reply reply = machine.call({.kind = CopyRequest::Kind::hash_store, .paths = {path}});
@@ -283,6 +283,14 @@ class Collector {
     return content;
   }
 
+  /// `path` has the content of `record`.
+  void set_program_modes(const OutputRecord& record, const Path& path) {
+    for (const auto& [name, mode] : record.program_modes) {
+      if (!std::ranges::binary_search(record.replaced_members, name))
+        disk_.set_mode(name.empty() ? path : path / name, mode);
+    }
+  }
+
   void restore_output(const OutputRecord& record) {
     byte_count_ += record.size;
     const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
@@ -290,6 +298,7 @@ class Collector {
       // Its copies are about to be removed.
       const Path path = disk_.resolve_path(record.path);
       record.is_directory() ? output::sync_all_members(disk_, path) : sync_file(disk_, path);
+      if (!has_rank_zero_) set_program_modes(record, path);  // Otherwise `path` may have a later mode.
       return disk_.sync_directory(path.parent_path());
     }
     output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
@@ -299,6 +308,7 @@ class Collector {
         output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
       });
       if (record.is_directory()) output::sync_all_members(disk_, staging_path);
+      set_program_modes(record, staging_path);
     });
   }
 

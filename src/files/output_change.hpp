@@ -28,8 +28,11 @@ struct OutputChange {
   /// `location`, this is a query. If no task has written `path` since, the catalog links `path` to the source and
   /// restores that at `location`. Without a source, it creates an empty file there.
   bool is_launch = false;
+
+  /// Unless this is 0, the only change is that the program has set the mode of the source. It includes S_IFREG.
+  std::uint32_t new_mode = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputChange, path, position, source_path, source_position, short_path, location,
-                                   is_launch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputChange, path, position, source_path, source_position, short_path,
+                                                location, is_launch, new_mode)
 
 }  // namespace reprise::files

@@ -87,7 +87,7 @@ enum class Operation : std::uint8_t {
   /// also has the file's location and Counters::generation. For a task's reader, it has a token instead.
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
-  change_attributes,  ///< Returns the descriptor on which to change them.
+  change_attributes,  ///< Returns the descriptor on which to change them. For chmod(2), `value` is S_IFREG | mode.
   locate,             ///< Returns a path that the kernel can load or enter, or execute if `flags` is X_OK.
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".

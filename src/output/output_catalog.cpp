@@ -1,5 +1,7 @@
 #include "output/output_catalog.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <mutex>
 #include <set>
@@ -44,6 +46,7 @@ OutputRecord OutputCatalog::Version::get_record() const {
   OutputRecord full_record = record;
   full_record.replaced_members.assign(replaced_members.begin(), replaced_members.end());
   for (const auto& [path, link] : links) full_record.links.push_back(link);
+  for (const auto& [name, mode] : program_modes) full_record.program_modes.push_back({name, mode});
   return full_record;
 }
 
@@ -74,9 +77,11 @@ OutputCatalog::VersionPointer OutputCatalog::add_version(const Path& target, Out
 OutputCatalog::VersionPointer OutputCatalog::insert_version(const Path& target, OutputRecord record, bool has_copies) {
   const std::uint64_t position = record.position;
   auto version = std::make_shared<Version>(Version{target, position, {}, has_copies});
-  version->is_changed = record.end_position != 0 || !record.replaced_members.empty() || !record.links.empty();
+  version->is_changed = record.end_position != 0 || !record.replaced_members.empty() || !record.links.empty() ||
+                        !record.program_modes.empty();
   record.replaced_members.clear();
   record.links.clear();
+  record.program_modes.clear();
   if (record.end_position >= written_position_) record.end_position = 0;
   version->is_placed = record.is_program_file || !record.delivery.disk_token.empty();
   if (has_copies) version->record = std::move(record);
@@ -133,6 +138,13 @@ std::vector<OutputRecord> OutputCatalog::apply_changes(std::span<const files::Ou
   const std::scoped_lock lock(*monitor_);
   std::map<VersionPointer, std::vector<OutputLink>> restorations;
   for (const files::OutputChange& change : changes) {
+    if (change.new_mode != 0) {
+      if (const auto [source, name] = find_source(change.source_path, change.source_position); source) {
+        source->program_modes[name] = change.new_mode & ALLPERMS;
+        source->is_changed = true;
+      }
+      continue;
+    }
     if (change.is_launch && change.location.empty()) {
       insert_version(change.path, {.path = change.short_path, .position = change.position, .is_program_file = true},
                      true);

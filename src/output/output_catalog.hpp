@@ -30,10 +30,11 @@ class OutputCatalog {
     bool has_copies = true;
     bool is_changed = false;  ///< Since its segment was written.
 
-    // `record` has no replaced members and no links, but get_record() adds these.
+    // `record` has no replaced members, links or program modes, but get_record() adds these.
     std::set<std::string> replaced_members{};
     std::map<Path, storage::OutputLink> links{};
-    std::uint64_t change_position = 0;  ///< Where it last gained or lost a path.
+    std::map<std::string, std::uint32_t> program_modes{};  ///< By member name.
+    std::uint64_t change_position = 0;                     ///< Where it last gained or lost a path.
     bool was_linked = false;
     bool is_placed = false;  ///< The real path has had it, or the checkpoints that need it have got it.
 

@@ -98,8 +98,11 @@ std::vector<OutputRecord> expand_links(const OutputRecord& record, const BlockRe
   }
   std::vector<OutputRecord> files;
   for (const OutputLink& link : record.links) {
-    if (const auto content = contents.find(link.member_name); content != contents.end())
-      files.push_back({link.path, record.position, get_total_size(content->second), record.mode, 0, content->second});
+    const auto content = contents.find(link.member_name);
+    if (content == contents.end()) continue;
+    files.push_back({link.path, record.position, get_total_size(content->second), record.mode, 0, content->second});
+    const auto entry = std::ranges::find(record.program_modes, link.member_name, &ProgramMode::member_name);
+    if (entry != record.program_modes.end()) files.back().program_modes = {{"", entry->mode}};
   }
   return files;
 }

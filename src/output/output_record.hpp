@@ -29,6 +29,13 @@ struct OutputLink {
   static auto get_fields(auto& self) { return std::tie(self.path, self.member_name); }
 };
 
+/// The mode that code outside tasks has given to an output file, or to a file of an output directory.
+struct ProgramMode {
+  std::string member_name;  ///< Empty for an output file.
+  std::uint32_t mode = 0;
+  static auto get_fields(auto& self) { return std::tie(self.member_name, self.mode); }
+};
+
 /// One version of an output file or directory.
 struct OutputRecord {
   std::string path;
@@ -46,6 +53,7 @@ struct OutputRecord {
   /// It has no content: the program has changed `path`, and the launch at `position` has not replaced that file.
   bool is_program_file = false;
   std::string mount_point{};  ///< Of the file system to which it was delivered. Empty for the root.
+  std::vector<ProgramMode> program_modes{};
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -53,7 +61,7 @@ struct OutputRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
-                    self.is_program_file, self.mount_point);
+                    self.is_program_file, self.mount_point, self.program_modes);
   }
 };
 

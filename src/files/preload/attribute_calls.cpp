@@ -217,10 +217,10 @@ char* __realpath_chk(const char* path, char* buffer, size_t buffer_size) {
 }
 
 int fchmodat(int directory, const char* path, mode_t mode, int flags) noexcept {
-  return call_on_file(Operation::change_attributes, {directory, path}, flags,
-                      [&](int parent, const char* file, int file_flags) {
-                        return REPRISE_NEXT(fchmodat)(parent, file, mode, file_flags);
-                      });
+  const auto change_mode = [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(fchmodat)(parent, file, mode, file_flags);
+  };
+  return call_on_file(Operation::change_attributes, {directory, path}, flags, change_mode, nullptr, S_IFREG | mode);
 }
 int chmod(const char* path, mode_t mode) noexcept { return fchmodat(AT_FDCWD, path, mode, 0); }
 int lchmod(const char* path, mode_t mode) noexcept { return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW); }

@@ -99,9 +99,9 @@ class ServerCall : public ReceivedReply {
 
 /// Returns `call(directory, path, flags)` for the file that `target` and the AT_ `flags` name in this process's view.
 template <class Call>
-auto call_on_file(Operation operation, PathAt target, int flags, const Call& call, FileStatus* status = nullptr)
-    -> decltype(call(0, "", 0)) {
-  const ServerCall reply(operation, target, flags);
+auto call_on_file(Operation operation, PathAt target, int flags, const Call& call, FileStatus* status = nullptr,
+                  std::uint64_t value = 0) -> decltype(call(0, "", 0)) {
+  const ServerCall reply(operation, target, flags, value);
   if (status != nullptr) *status = reply.status;
   if (reply.is_direct()) return call(target.directory, reply.get_path(), flags);
   if (reply.get_result() != 0) return -1;

@@ -691,6 +691,15 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
                      snapshot_id != FileId{} ? file.link_count : copies_.count_links(file), snapshot_id}};
 }
 
+FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
+  FileReply reply = look_up_file(path, flags, true, access);
+  if (mode != 0 && !is_task(access)) {
+    editor_.get_output_history().record_mode(view_.resolve_path(path, should_follow(flags), internal_access),
+                                             mode & ALLPERMS, access.caller.position);
+  }
+  return reply;
+}
+
 FileReply FileCalls::locate_file(const std::string& path, bool is_executed, const Access& access) {
   FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);

@@ -703,8 +703,9 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
       checkpoint_outputs_.check_open(path, flags, access);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
+      return calls_.look_up_file(path, flags, false, access);
     case Operation::change_attributes:
-      return calls_.look_up_file(path, flags, request.operation == Operation::change_attributes, access);
+      return calls_.change_attributes(path, flags, request.value, access);
     case Operation::locate:
       return calls_.locate_file(path, flags == X_OK, access);
     case Operation::canonicalize:

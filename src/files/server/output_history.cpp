@@ -1,6 +1,7 @@
 #include "files/server/output_history.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
 
 #include "files/server/system_files.hpp"
 
@@ -61,6 +62,18 @@ void OutputHistory::record_launch(const std::string& path, FileView::Change& pre
   }
   if (entry != entries_.end()) remove_link(entry->second);
   for (auto& [member_path, member] : get_descendants(entries_, path)) remove_link(member);
+}
+
+void OutputHistory::record_mode(const FileState& file, mode_t mode, std::uint64_t position) {
+  if (file.source != FileSource::output || file.kind != FileKind::regular) return;
+  OutputChange change = has_link(file.path) ? entries_.at(file.path).change : OutputChange{"", 0, file.path, position};
+  change.new_mode = S_IFREG | mode;
+  change.location.clear();
+  const auto entry = mode_changes_.insert_or_assign({file.first_path, file.version}, change).first;
+  // The earlier versions of that path remain only through their links.
+  for (auto earlier = mode_changes_.lower_bound({file.first_path, 0}); earlier != entry;)
+    earlier = sources_.contains(earlier->first) ? std::next(earlier) : mode_changes_.erase(earlier);
+  add_new_change(std::move(change));
 }
 
 void OutputHistory::prepare_link(const FileState& file) {
@@ -125,6 +138,7 @@ std::vector<OutputChange> OutputHistory::list_changes() {
     changes.push_back({path, file.position, link.source_path, link.source_position, view_.format_path(path),
                        file.marker_location, true});
   }
+  for (const auto& [key, change] : mode_changes_) changes.push_back(change);
   return changes;
 }
 

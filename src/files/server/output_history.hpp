@@ -29,6 +29,8 @@ class OutputHistory {
   /// private copy of `previous`.
   void record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
                      std::uint64_t position);
+  /// The program sets the `mode` of the resolved `file` at `position`.
+  void record_mode(const FileState& file, mode_t mode, std::uint64_t position);
   /// Call this before the program gives the resolved `file` a further path.
   void prepare_link(const FileState& file);
   [[nodiscard]] bool is_empty() const { return entries_.empty() && hidden_files_.empty(); }
@@ -93,6 +95,7 @@ class OutputHistory {
   Counters& counters_;
   std::map<std::string, Entry> entries_;  ///< By path.
   std::map<SourceKey, Source> sources_;
+  std::map<SourceKey, OutputChange> mode_changes_;
   std::map<std::string, HiddenFile> hidden_files_;  ///< By path.
   std::vector<OutputChange> new_changes_;
   std::string removal_check_cursor_;  ///< The key in `entries_` at which expire_removed_outputs() continues.
