@@ -144,9 +144,9 @@ class Collector {
     return false;
   }
 
-  /// Whether a kept checkpoint outside the history of the collected one has outputs, which exist only as copies.
+  /// Whether a kept checkpoint outside the history of the collected one has outputs, which may exist only as copies.
   [[nodiscard]] bool has_uncollected_branch(const Manifest& manifest) const {
-    for (std::size_t index = 0; are_outputs_local_ && index < manifest.retained.size(); ++index) {
+    for (std::size_t index = 0; index < manifest.retained.size(); ++index) {
       const CheckpointId& id = record_->retained.at(index);
       // A resume before the call that has requested a checkpoint starts one position earlier.
       const auto is_abandoned = [&](const files::Resume& resume) {
