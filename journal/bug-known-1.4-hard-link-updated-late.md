@@ -26,3 +26,6 @@ None.
 ## Rejected and left open
 
 Open: during the run, and after the agent is killed, the other link has the old content.
+
+Two ways were considered and not built. Writing such a file in place would show the change too early to a task that reads another link, whose directory
+rank 0 does not know, and each recovery must still give the path a new inode. Updating the inode at each checkpoint has the first problem too.

@@ -28,6 +28,12 @@ void PublishedOutputs::add_output(const std::string& path, const Publication& pu
     record.last.position = std::max(previous->last.position, publication.position);
   }
   remove_output(path);
+  // An output inside a store changes the hash of that.
+  for (std::string parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
+    if (const auto change = view_.changes.find(parent);
+        change != view_.changes.end() && change->second.source == FileSource::output)
+      remove_output(parent);
+  }
   // There, a rank 0 with another journal may publish the same path.
   if (view_.options.writer_notes != nullptr && !is_within(path, view_.options.working_directory)) return;
   const std::string text = fmt::format("{} {} {} {:d}", record.first_position, record.last.position, record.last.hash,

@@ -515,8 +515,17 @@ void ViewEditor::link_tree(const FileState& file) {
 
 void ViewEditor::restore_ended_output(const std::string& path, std::uint64_t version) {
   const KeptVersion* kept = view_.journal.find_version(path, version);
-  if (kept == nullptr || kept->version != version || !kept->is_changed_by_program) return;
-  if (const FileState file = view_.resolve_path(path, false, internal_access); has_kept_tree(file)) link_tree(file);
+  if (kept == nullptr || kept->version != version) return;
+  const FileState file = view_.resolve_path(path, false, internal_access);
+  if (kept->is_changed_by_program) {
+    if (has_kept_tree(file)) link_tree(file);
+  } else if (file.is_directory() && read_attributes(path).is_directory()) {
+    // The program may have ended only some members of a store.
+    for (const auto& [name, kind] : view_.list_directory(file, internal_access)) {
+      if (const std::string member_path = fmt::format("{}/{}", path, name); !view_.changes.contains(member_path))
+        restore_ended_output(member_path, version);
+    }
+  }
 }
 
 void ViewEditor::install_removal(const std::string& path, const FileView::Change& change) {

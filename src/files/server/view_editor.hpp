@@ -115,7 +115,8 @@ class ViewEditor {
   /// Whether the journal has all of the output `file`.
   bool has_kept_tree(const FileState& file);
   void link_tree(const FileState& file);
-  /// Puts the output at `path` back, if an earlier invocation has renamed or removed it after this epoch's checkpoint.
+  /// Puts back the output at `path`, or its members, that an earlier invocation has ended after this epoch's
+  /// checkpoint.
   void restore_ended_output(const std::string& path, std::uint64_t version);
   void install_removal(const std::string& path, const FileView::Change& change);
   /// A copy that equals an earlier writer's file gets the time of that, so that it stays older than the outputs that
