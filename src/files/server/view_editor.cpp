@@ -353,6 +353,9 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
 
 void ViewEditor::move_tree(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.exists()) return;  // Its task was skipped.
+  // The real rename follows the changes of the view, which then no longer shows the outputs that it ends.
+  if (is_moving_directory_ && source.source == FileSource::output && view_.changes.contains(source.path))
+    real_files_.prepare_removal(source.path);
   if (source.is_directory()) {
     if (!view_.role.is_writer()) directory_attributes_.get_proxy(source);
     const std::string* proxy = private_files_.find_proxy(source.path);
