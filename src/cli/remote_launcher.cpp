@@ -90,8 +90,11 @@ class RemoteLauncher {
       if (has_events || !is_terminating_) event_time = get_time();
       if (get_time() - event_time >= get_stop_timeout()) break;
     }
-    abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
+    const std::string message = "stopped without a final checkpoint";
+    abort_run(cluster::stopped_exit_status, message);
     disconnect_all();
+    // A later epoch may have started meanwhile.
+    abort_run(cluster::stopped_exit_status, message);
   }
 
  private:

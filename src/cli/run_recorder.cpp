@@ -110,10 +110,11 @@ void RunRecorder::handle(const cluster::Outcome& outcome) {
   // The agents ignore the outcome of a deposed coordinator too.
   if (outcome.epoch != 0 && outcome.epoch < status_.epoch && !outcome_) return;
   if (outcome.exit_status == 128 + SIGINT && outcome.is_stopped) printer_.interrupt();
-  // An agent that finds a lost output file turns the announced outcome into an error.
-  const bool is_late_error = outcome_ && outcome_->exit_status != 1 && outcome.exit_status == 1 && outcome.epoch != 0 &&
-                             outcome.epoch == outcome_->epoch;
-  if (!outcome_ || is_late_error) outcome_ = outcome;
+  // An agent revises the announced outcome if it finds a lost output file, or if the other nodes may go on.
+  const bool is_revision = outcome_ && outcome.epoch != 0 && outcome.epoch == outcome_->epoch &&
+                           outcome_->exit_status != 1 &&
+                           (outcome.exit_status == 1 || (outcome.is_stopped && outcome_->exit_status == 0));
+  if (!outcome_ || is_revision) outcome_ = outcome;
 }
 
 int RunRecorder::finish() {

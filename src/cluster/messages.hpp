@@ -378,6 +378,7 @@ struct OutcomeAck {
 /// Lets an agent that has the Outcome exit.
 struct OutcomeRelease {
   std::uint64_t epoch = 0;
+  bool is_unconfirmed = false;  ///< The nodes that have not acknowledged the outcome are a quorum.
 };
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,

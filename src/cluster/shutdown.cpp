@@ -46,7 +46,10 @@ void Shutdown::send_outcome(const std::vector<NodeId>& peers) {
 void Shutdown::handle_message(NodeId peer, const Message& message) {
   if (std::holds_alternative<Join>(message) || std::holds_alternative<Probe>(message)) send_outcome({peer});
   if (std::holds_alternative<Outcome>(message)) node_.peers.send(peer, acknowledgement_);
-  if (std::holds_alternative<OutcomeRelease>(message)) is_released_ = true;
+  if (const auto* release = std::get_if<OutcomeRelease>(&message)) {
+    is_released_ = true;
+    is_unconfirmed_ = release->is_unconfirmed;
+  }
   if (const auto* acknowledgement = std::get_if<OutcomeAck>(&message)) {
     awaited_children_.erase(peer);
     for (const NodeId node : acknowledgement->nodes) {
@@ -71,8 +74,25 @@ bool Shutdown::process_events() {
   }
   if (source_ ? elapsed_time >= 2 * timeout : elapsed_time >= timeout || pending_outcome_acks_.empty())
     is_released_ = true;
-  if (is_released_) node_.peers.send({recipients_.begin(), recipients_.end()}, OutcomeRelease{outcome_.epoch});
-  return is_released_;
+  if (!is_released_) return false;
+  const std::set<NodeId>& informed_nodes = acknowledgement_.nodes;
+  if (!source_)
+    is_unconfirmed_ =
+        node_.config.is_quorum(node_.config.nodes.size() - informed_nodes.size(), !informed_nodes.contains(0));
+  node_.peers.send({recipients_.begin(), recipients_.end()}, OutcomeRelease{outcome_.epoch, is_unconfirmed_});
+  return true;
+}
+
+Outcome Shutdown::get_outcome() const {
+  Outcome outcome = outcome_;
+  // A launcher sees the start of a later epoch itself.
+  if (outcome.exit_status != 0 || !is_unconfirmed_ || node_.config.has_launcher) return outcome;
+  outcome.exit_status = stopped_exit_status;
+  outcome.is_stopped = true;
+  outcome.message =
+      "the program has finished, but most nodes have not confirmed that, and may be repeating its work; their exit "
+      "status is that of the run";
+  return outcome;
 }
 
 }  // namespace reprise::cluster

@@ -28,7 +28,8 @@ class Shutdown {
   /// Call after every event. Returns whether the agent may exit.
   bool process_events();
 
-  [[nodiscard]] const Outcome& get_outcome() const { return outcome_; }
+  /// A success becomes a stop if the other nodes may repeat the work without this one.
+  [[nodiscard]] Outcome get_outcome() const;
 
  private:
   void send_outcome(const std::vector<NodeId>& peers);
@@ -44,6 +45,7 @@ class Shutdown {
   std::set<NodeId> recipients_;  ///< They wait for this agent's OutcomeRelease.
   bool is_tree_finished_ = false;
   bool is_released_ = false;
+  bool is_unconfirmed_ = false;  ///< See OutcomeRelease.
 };
 
 }  // namespace reprise::cluster

@@ -29,7 +29,7 @@ def count_rows() -> int:
 def check_files(scenario: Scenario) -> Verdict:
     marker = scenario.create_directory("direct") / "exit"
     os.environ["REPRISE_DIRECT_PATHS"] = str(marker.parent)
-    command = [scenario.build_program("model.cpp"), marker]
+    command = [scenario.build_program("late_exit_model.cpp"), marker]
     scenario.enter_directory("work")
     site = Site(scenario, 3, is_shared=True)
     options = ["--interface", "eth1", "--workers", 1, "--checkpoint-interval", 0]
