@@ -17,3 +17,17 @@ not lead to the agent, since a script may suspend an unrelated one with SIGTSTP.
 
 **Rejected.** A parent may be descheduled between reaping a killed child and connecting to the agent, and a scan then sees neither.
 A `waitid` with `WNOWAIT` before each wait would close that interval of two system calls, but lets a SIGCHLD handler reap the child first.
+
+## Two further instances
+
+Cases: defaults-group-kill-hides-later-kills, defaults-killed-orphan-prints-partial-result. Found by a model tester of the part `defaults`.
+
+**Symptom.** A killed `gzip` gave a wrong checksum with status 0, after `timeout -s KILL` or in `sha256sum < <(gzip) | cut`.
+
+**Cause.** An announced SIGKILL to a group excused every later one. A killed child whose parent exits without waiting becomes an orphan, which nobody checked.
+
+**Fix.** An announcement covers the members of that group. A process that exits with children has the agent check them first.
+
+**Rejected.** Checking every orphan: the kernel kills those with a parent-death signal, so valid scripts would recover for ever.
+
+**Not covered.** A parent that ends through `_exit` between two scans.

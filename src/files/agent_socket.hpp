@@ -23,10 +23,11 @@ struct AgentRequest {
   enum class Kind : std::int32_t {
     join,  ///< `value` is from reprise_get_inherited_pipes(). The answer has the descriptors of the link and the
            ///< output.
-    report_child,     ///< A wait has returned `value` for `pid`. The agent closes once the sender may act on that.
-    announce_signal,  ///< The sender is about to call kill() with `pid` and the signal `value`.
-    identify_sender,  ///< The agent answers with one byte if `pid` has announced SIGTERM.
-    inherit_children  ///< The sender has executed a program, and has children from before that.
+    report_child,      ///< A wait has returned `value` for `pid`. The agent closes once the sender may act on that.
+    announce_signal,   ///< The sender is about to call kill() with `pid` and the signal `value`.
+    identify_sender,   ///< The agent answers with one byte if `pid` has announced SIGTERM.
+    inherit_children,  ///< The sender has executed a program, and has children from before that.
+    abandon_children   ///< The sender is about to exit, and has children that it has not waited for.
   };
   Kind kind = Kind::join;
   pid_t pid = 0;  ///< 0 if the sender does not know it.

@@ -23,6 +23,7 @@ constexpr Duration failed_command_wait_time = 1s;
 constexpr Duration reap_interval = 250ms;
 constexpr std::size_t max_announcement_count = 4096;
 constexpr int max_kill_round_count = 100;
+constexpr pid_t all_processes = -1;  ///< As for kill().
 
 Duration get_time() { return get_system_clock().get_time(); }
 
@@ -154,6 +155,8 @@ void CommandSupervisor::receive_requests() {
     using Kind = AgentRequest::Kind;
     if (request.kind == Kind::join) admit_program(connection, pid, request.value);
     if (request.kind == Kind::inherit_children && program_pid_ == 0) record_children(pid);
+    // The kernel may kill an orphan because its parent has exited, so a later SIGKILL need not be a fault.
+    if (request.kind == Kind::abandon_children) check_script_processes();
     if (request.kind == Kind::announce_signal) record_signal(request, pid);
     if (request.kind == Kind::identify_sender && std::ranges::count(sigterm_senders_, request.pid) != 0)
       send(connection.get(), "", 1, MSG_NOSIGNAL);
@@ -192,14 +195,33 @@ void CommandSupervisor::check_script_processes() {
 void CommandSupervisor::record_signal(const AgentRequest& request, pid_t sender) {
   // The `sleep` of a monitor loop outlives the loop, and has its log open.
   if (request.pid > 0) background_processes_.exempt_open_files(request.pid);
+  const std::vector<pid_t> new_pids =
+      request.value == SIGTERM ? std::vector{sender} : list_signal_targets(request.pid, sender);
   const std::scoped_lock lock(mutex_);
   std::deque<pid_t>& pids = request.value == SIGTERM ? sigterm_senders_ : signal_targets_;
-  pids.push_back(request.value == SIGTERM ? sender : request.pid);
-  if (pids.size() > max_announcement_count) pids.pop_front();
+  std::ranges::copy(new_pids, std::back_inserter(pids));
+  while (pids.size() > max_announcement_count) pids.pop_front();
+}
+
+std::vector<pid_t> CommandSupervisor::list_signal_targets(pid_t target, pid_t sender) const {
+  std::error_code error;
+  // The numbers of another PID namespace mean nothing here.
+  if (target == all_processes ||
+      !std::filesystem::equivalent("/proc/self/ns/pid", fmt::format("/proc/{}/ns/pid", sender), error))
+    return {error && target > 0 ? target : all_processes};
+  if (target > 0) return {target};
+  const pid_t group = target == 0 ? read_process_status(sender).group : -target;
+  std::vector<pid_t> pids = list_processes();
+  std::erase_if(pids, [&](pid_t pid) { return read_process_status(pid).group != group; });
+  pids.push_back(-group);  // For a member that starts before the signal is sent.
+  return pids;
 }
 
 bool CommandSupervisor::is_signal_external(pid_t pid) const {
-  return std::ranges::none_of(signal_targets_, [&](pid_t target) { return pid == 0 || target <= 0 || target == pid; });
+  const pid_t group = read_process_status(pid).group;
+  return std::ranges::none_of(signal_targets_, [&](pid_t target) {
+    return pid == 0 || target == all_processes || target == pid || target == -group;
+  });
 }
 
 void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid, int inherited_pipes) {

@@ -69,6 +69,8 @@ class CommandSupervisor {
   [[nodiscard]] bool is_external_kill(pid_t pid, int wait_status) const;
   void check_child_status(pid_t pid, int wait_status);
   void record_signal(const AgentRequest& request, pid_t sender);
+  /// The entries of `signal_targets_` for a kill() of `target` by `sender`.
+  [[nodiscard]] std::vector<pid_t> list_signal_targets(pid_t target, pid_t sender) const;
   /// Whether no process of the command has sent SIGKILL or SIGSTOP to `pid`, which is 0 if it is unknown.
   [[nodiscard]] bool is_signal_external(pid_t pid) const;
   void check_program_end(const std::vector<ChildReport>& reports, const std::function<void()>& read_streams);
@@ -124,7 +126,7 @@ class CommandSupervisor {
 
   mutable std::mutex mutex_;
   std::vector<pid_t> essential_pids_;  ///< The running program, its ancestors within the command, and its filters.
-  std::deque<pid_t> signal_targets_;   ///< Of the last announcements of SIGKILL and SIGSTOP. At most 0 for a group.
+  std::deque<pid_t> signal_targets_;   ///< Of the last announcements of SIGKILL and SIGSTOP. Negative for a group.
   std::deque<pid_t> sigterm_senders_;
   /// The children that a process had when it executed a program. Complete once the program has joined.
   std::map<pid_t, std::vector<pid_t>> inherited_children_;

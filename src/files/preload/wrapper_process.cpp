@@ -34,15 +34,19 @@ ino_t read_pipe_inode(int descriptor) {
   if (initial_pipes[STDIN_FILENO] != 0 && initial_pipes[STDOUT_FILENO] != 0) std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
-/// bash starts the `tee` of `./model 2> >(tee log)` from the process that then executes the model.
-[[gnu::constructor]] void report_inherited_children() {
+void report_children(AgentRequest::Kind kind) {
   if (get_agent_pid() == 0) return;
   const int previous_error = errno;
   siginfo_t status{};
-  if (syscall(SYS_waitid, P_ALL, 0, &status, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0)
-    call_agent({AgentRequest::Kind::inherit_children});
+  if (syscall(SYS_waitid, P_ALL, 0, &status, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0) call_agent({kind});
   errno = previous_error;
 }
+
+/// bash starts the `tee` of `./model 2> >(tee log)` from the process that then executes the model.
+[[gnu::constructor]] void report_inherited_children() { report_children(AgentRequest::Kind::inherit_children); }
+
+/// `sort` in `sort <(gunzip) | head` is the parent of `gunzip`, and does not notice if that is killed.
+[[gnu::destructor]] void report_abandoned_children() { report_children(AgentRequest::Kind::abandon_children); }
 
 }  // namespace
 
