@@ -56,8 +56,11 @@ void fail_fast_forward(const std::string& message) {
 
 /// Runs during exit(), on the thread that called it.
 void check_exiting_thread() {
-  if (const RunningTask task = get_running_task(); task.type != nullptr)
+  if (const RunningTask task = get_running_task(); task.type != nullptr) {
+    if (binding_state != nullptr && binding_state->frontend.context.supervisor)
+      binding_state->frontend.context.supervisor->report_task_exit();
     fail_during_exit(fmt::format("{} ended the process with STOP or exit()", describe_running_task(task)));
+  }
 }
 
 void refuse_unfinished_exit() {

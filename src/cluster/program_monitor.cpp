@@ -151,6 +151,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     overwritten_path_ = change->path;
   } else if (const auto* line = std::get_if<LogText>(&message)) {
     node_.log(line->text);
+  } else if (std::holds_alternative<TaskExit>(message)) {
+    has_task_exited_ = true;
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }
@@ -210,7 +212,7 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
 }
 
 bool ProgramMonitor::needs_abort() const {
-  if (reported_error_ || (error_ && error_->is_stopped)) return true;
+  if (reported_error_ || has_task_exited_ || (error_ && error_->is_stopped)) return true;
   if (report_.is_final) return false;
   if (error_) return exit_tick_count_ * node_.config.get_heartbeat_interval() >= early_exit_timeout;
   return unreachable_tick_count_ >= node_.config.get_heartbeats_per_timeout() / 4;

@@ -70,6 +70,7 @@ class ProgramMonitor {
   bool has_runtime_ = false;
   bool is_running_ = false;
   bool is_stopped_ = false;
+  bool has_task_exited_ = false;
   std::string output_tail_;
   std::string error_tail_;
   std::string storage_status_;

@@ -101,6 +101,8 @@ class Supervisor {
   virtual bool has_other_output_stream() { return false; }
   /// Adds `text` to the run's log.
   virtual void log_message(const std::string& /*text*/) {}
+  /// A task is about to end the process without its exit handlers.
+  virtual void report_task_exit() {}
   /// Whether the epoch has ended, and the process should call stand_by() wherever it is. Must be cheap.
   [[nodiscard]] virtual bool is_demoted() const { return false; }
   /// Blocks for the next context, whose checkpoint is at `position` or later. The process must have no transport and no

@@ -61,6 +61,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   void report_failure(const std::string& message) override {
     link_->send_message(ProgramFailure{message, has_task_failed()});
   }
+  void report_task_exit() override { link_->send_message(TaskExit{}); }
   void reject_checkpoint(const std::string& message, std::uint64_t position,
                          std::uint64_t last_request_position) override {
     if (!can_reject_checkpoint_) return;

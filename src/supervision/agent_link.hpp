@@ -155,10 +155,14 @@ struct StandbyReady {
 struct LogText {
   std::string text;
 };
+/// A task has called exit(), so the other nodes wait in vain for its results.
+struct TaskExit {
+  bool has_exited = true;
+};
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
                  RestoreTime, CheckpointStart, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost,
-                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict, FullDisk>;
+                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict, FullDisk, TaskExit>;
 
 class AgentLink {
  public:

@@ -17,6 +17,7 @@
 #include <mutex>
 #include <thread>
 
+#include "execution/running_task.hpp"
 #include "execution/task_watchdog.hpp"
 #include "files/agent_socket.hpp"
 #include "files/protocol.hpp"
@@ -170,6 +171,15 @@ std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, co
                                 handlers);
 }
 
+/// `link` must exist until the process ends.
+void watch_task_exit(AgentLink& link) {
+  static AgentLink& exit_link = link;
+  static const pid_t pid = getpid();
+  std::atexit([] {
+    if (getpid() == pid && get_running_task().type != nullptr) exit_link.send_message(TaskExit{});
+  });
+}
+
 class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_this<ProcessAgentLink> {
  public:
   void send_message(const ProgramMessage& message) override {
@@ -219,6 +229,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
       const Duration interval =
           std::max<Duration>(config_.options.stall_report_interval, std::chrono::milliseconds(100));
       std::thread(watch_tasks, shared_from_this(), timer_, interval).detach();
+      watch_task_exit(*this);
     }
     is_stop_requested = false;
     command_thread_ = get_system_platform().start_thread([this, handle_command] { read_commands(handle_command); });

@@ -21,7 +21,9 @@ class WrapperScript : public ::testing::Test {
 
   static std::string get_plain_output(const std::string& script) {
     const TemporaryDirectory plain_directory;
-    return run_command({"bash", "-c", script, step_program}, default_timeout, plain_directory.get_path())
+    // `cat` waits for a process substitution, which outlives its shell.
+    return run_command({"bash", "-c", R"(bash -c "$0" "$1" | cat)", script, step_program}, default_timeout,
+                       plain_directory.get_path())
         .standard_output;
   }
 
