@@ -14,5 +14,5 @@ the outputs replicated.
 
 **Cost.** Up to 16 further requests for each node, file system and epoch, and a second for the first output while one of those machines is silent.
 
-**What remains.** A machine that is not among those, is silent, or joins later is still assumed to share the directory. So is a second directory
+**What remains.** A machine that is not among those, is silent, or replaces one that was asked is still assumed to share the directory. So is a second directory
 on one device. Asking all machines would take 640,000 connections on 800 nodes.

@@ -1,13 +1,15 @@
-# A late spare without the shared directory takes rank 0, and the outputs end in two directories
+# A late spare counted as sharing the output directory
 
-Case: ledgers-late-spare-splits-outputs, which is expected to fail. Found by a model tester of the part `ledgers`.
+Case: ledgers-late-spare-splits-outputs. Suspected by reading, and reproduced by a model tester of the part `ledgers`.
 
-**Symptom.** Status 0, with 46 files in the shared directory and 105 in the spare's own. None was lost.
+**Symptom.** A spare with its own working directory joined after the first outputs and later took rank 0. No directory had all files, with status 0.
 
-**Cause.** `SharingDetector` asks only the agents that are present, and outputs on a shared file system get no copies.
+**Cause.** Only the nodes that were present were asked whether they share a directory, so the outputs got no copies.
 
-**Fix.** None, and none was built.
+**Fix.** If a command's first epoch lacks a node, no directory counts as shared in an epoch that starts without some node.
 
-**Rejected by reading.** Counting an absent node as not sharing sends all outputs through rank 0 whenever one machine of 800 is down. Doing so only in
-the first epoch has that cost for each spare that starts slowly, and still misses one that joins after a recovery. A fix must probe a node when it
-joins, and keep it from rank 0.
+**Rejected.** Doing so whenever a node is absent or silent: one failure or slow answer would send all outputs of a large run through rank 0.
+
+**Open.** A machine that does not answer within a second, one beyond the 18 that are asked, and one that replaces a node which was asked still count as sharing.
+
+**Cost.** Such a command of `reprise node` replicates its outputs and delivers them through rank 0, unless it has `--output-location shared`.

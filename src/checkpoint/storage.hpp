@@ -86,6 +86,8 @@ struct StorageClientOptions {
   std::uint32_t node_index = 0;
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   std::uint32_t agent_count = 0;     ///< All nodes of the run, spares and failed ones included.
+  /// An absent node may never have been asked whether it shares a directory, and may yet get rank 0.
+  bool may_have_unseen_nodes = false;
   bool is_directory_shared = false;
   /// In the node's directory, and emptied at start-up. Holds tiles and output files until they are replicated.
   Path staging_directory;

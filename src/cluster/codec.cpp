@@ -23,7 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_
                                                 first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
                                                 end_epoch, end_exit_status, peak_rss_bytes, has_followers,
                                                 are_outputs_synchronous, are_launches_synchronous, has_single_worker,
-                                                output_branch, parent_branch_line_count, superseding_epoch)
+                                                output_branch, parent_branch_line_count, superseding_epoch,
+                                                has_late_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,

@@ -421,7 +421,11 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
   EpochProposal usable_proposal = proposal;
   if (is_stored_checkpoint_lost(config, proposal, promises)) usable_proposal.stored_checkpoint.reset();
   EpochPlan plan = plan_epoch_state(command_config, usable_proposal, quorum);
-  if (auto* start = std::get_if<EpochStart>(&plan)) assign_roles(config, promises, quorum.last_epoch, *start);
+  if (auto* start = std::get_if<EpochStart>(&plan)) {
+    assign_roles(config, promises, quorum.last_epoch, *start);
+    RunHistory& history = start->state.history;
+    if (history.first_epoch == proposal.epoch) history.has_late_nodes = promises.size() < config.nodes.size();
+  }
   return plan;
 }
 

@@ -96,6 +96,7 @@ struct RunHistory : RunIdentity {
   /// The latest epoch whose checkpoint, or lack of one, supersedes the unacknowledged records of all earlier epochs.
   /// Its tasks may have replaced the outputs of those.
   std::uint64_t superseding_epoch = 0;
+  bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
 };
 
 /// Names the keys of a run in the metadata store.

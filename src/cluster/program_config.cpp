@@ -27,6 +27,8 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
     config.storage_peers.push_back(agent.get_storage_peer(active_node.node));
   }
   config.agent_count = agent.nodes.size();
+  config.may_have_unseen_nodes =
+      state.history.has_late_nodes && active_nodes.size() + state.spares.size() < agent.nodes.size();
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();
   config.staging_directory = Path(agent.directory) / "staging";

@@ -18,6 +18,7 @@ constexpr Duration successor_timeout = std::chrono::seconds(1);
 }  // namespace
 
 bool SharingDetector::is_shared(const std::string& final_path, const Path& target) {
+  if (options_.may_have_unseen_nodes) return false;
   Disk& disk = platform_.get_disk();
   try {
     Path directory = target.parent_path();

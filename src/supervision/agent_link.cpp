@@ -179,6 +179,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.node_index = node_index;
   options.members = config.storage_peers;
   options.agent_count = config.agent_count;
+  options.may_have_unseen_nodes = config.may_have_unseen_nodes;
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);

@@ -31,6 +31,7 @@ struct ProgramConfig {
   std::vector<Address> addresses;  ///< The transport listeners, by node index.
   std::vector<StoragePeer> storage_peers;
   std::uint32_t agent_count = 0;
+  bool may_have_unseen_nodes = false;  ///< See StorageClientOptions.
   bool is_shared_memory_enabled = false;
   bool is_directory_shared = false;
   std::string staging_directory;

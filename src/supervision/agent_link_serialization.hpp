@@ -23,12 +23,12 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
-                                   storage_peers, agent_count, is_shared_memory_enabled, is_directory_shared,
-                                   staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
-                                   peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
-                                   is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
-                                   is_checkpoint_interval_adaptive, is_follower, history_id, start_time,
-                                   run_time_origin, command_pid)
+                                   storage_peers, agent_count, may_have_unseen_nodes, is_shared_memory_enabled,
+                                   is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
+                                   checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,
+                                   is_changed_program_accepted, is_math_portable, pin_directory, kept_checkpoint_count,
+                                   can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower, history_id,
+                                   start_time, run_time_origin, command_pid)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
                                    is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)

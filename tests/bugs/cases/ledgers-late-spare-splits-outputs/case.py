@@ -8,19 +8,23 @@ starts after the first checkpoint. Then node 0 is killed.
 Control: The spare starts with the others.
 """
 
+import os
+
 from harness.machines import NetworkMachines
 from harness.processes import wait_for_all, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-SPARE, STEP_COUNT = 4, 150
+SPARE, STEP_COUNT = 4, 20
 
 
 def check_files(scenario: Scenario) -> Verdict:
     command = [scenario.build_program("model.cpp")]
+    gate_path = scenario.directory / "gate"
+    os.environ["REPRISE_DIRECT_PATHS"] = str(gate_path)
     machines = NetworkMachines(scenario, SPARE + 1)
     machines.disks[:SPARE] = [machines.disks[0]] * SPARE
-    options = ["--workers", 1, "--spares", 1, "--startup-timeout", 5]
+    options = ["--workers", 1, "--spares", 1, "--startup-timeout", 5, "--checkpoint-interval", 600]
     for node in range(SPARE + 1 if scenario.is_control else SPARE):
         machines.start_node(node, options, command)
     wait_until(lambda: machines.get_acknowledged_position() > 0, "a checkpoint")
@@ -28,6 +32,7 @@ def check_files(scenario: Scenario) -> Verdict:
         machines.start_node(SPARE, options, command)
     wait_until(lambda: SPARE in machines.read_status(0)["spares"], "the admission of the spare")
     machines.kill_nodes([0])
+    gate_path.touch()
     statuses = wait_for_all([machines.agents[node] for node in range(1, SPARE + 1)], 90)
     file_counts = [len(list(machines.disks[node].glob("step-*.txt"))) for node in (0, SPARE)]
     return (
