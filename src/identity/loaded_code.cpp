@@ -98,6 +98,16 @@ void watch_unloading(const std::shared_ptr<ProgramIdentity>& identity) {
   };
 }
 
+void watch_generated_libraries(const std::shared_ptr<LoadedCode>& code) {
+  static LoadedCode* const watched_code = code.get();  // As in watch_unloading().
+  static const pid_t owner = getpid();
+  auto* const hook = static_cast<GeneratedLibraryHook*>(dlsym(RTLD_DEFAULT, generated_library_hook_symbol));
+  if (hook == nullptr) return;
+  *hook = [](const char* path) {
+    if (getpid() == owner) watched_code->add_generated_library(path);
+  };
+}
+
 }  // namespace
 
 std::optional<Path> LoadedCode::find_overwritten_file() {
@@ -133,6 +143,7 @@ ComponentHashes LoadedCode::scan_objects() {
     if (object) continue;
     const bool is_executable = mapping.name.empty();
     object = std::make_shared<Object>();
+    if (generated_paths_.contains(mapping.name)) continue;
     object->path = is_executable ? std::filesystem::read_symlink(executable_link) : absolute(Path(mapping.name));
     const std::string name = is_executable ? "the executable" : object->path.filename().string();
     const bool is_system = !is_executable && starts_with_any(object->path.lexically_normal(),
@@ -154,11 +165,30 @@ ComponentHashes LoadedCode::scan_objects() {
     if (is_system || starts_with_any(name, {"libreprise.", "libreprise-files.", "_reprise."})) {
       components[{ComponentKind::support_code, unique_name}] = mapping.header_hash;
     } else {
-      components[{previous_event_count == 0 ? ComponentKind::linked_code : ComponentKind::loaded_code, unique_name}] =
+      const std::uint64_t hash =
           object->file.get() >= 0 ? hash_segments(object->file.get(), mapping.segments) : mapping.header_hash;
+      components[{previous_event_count == 0 ? ComponentKind::linked_code : ComponentKind::loaded_code, unique_name}] =
+          hash;
+      if (previous_event_count == 0 || unique_name != name) continue;
+      components[{ComponentKind::loaded_code, original_path}] = hash;  // This one outlasts the unloading.
+      object->loaded_name = name;
     }
   }
+  for (const auto& [key, object] : previous_objects) {
+    if (object && !object->loaded_name.empty() && !objects_.contains(key))
+      unloaded_names_.push_back(object->loaded_name);
+  }
   return components;
+}
+
+std::vector<std::string> LoadedCode::take_unloaded_names() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(unloaded_names_, {});
+}
+
+void LoadedCode::add_generated_library(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  generated_paths_.insert(path);
 }
 
 void LoadedCode::pin_objects() {
@@ -196,6 +226,7 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
     }
     return code->scan_objects();
   };
+  options.take_unloaded_names = std::bind_front(&LoadedCode::take_unloaded_names, code);
   auto identity = std::make_shared<ProgramIdentity>(std::move(components), std::move(options));
   const auto watch_code = [=] {
     sigset_t lease_signals;
@@ -223,6 +254,7 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
   };
   std::thread(watch_code).detach();
   watch_unloading(identity);
+  watch_generated_libraries(code);
   return identity;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "identity/code_file.hpp"
@@ -23,6 +24,10 @@ class LoadedCode {
 
   /// Returns the objects that were loaded since the last call.
   ComponentHashes scan_objects();
+  /// Returns the file names of the program's libraries that scan_objects() has found unloaded since the last call.
+  std::vector<std::string> take_unloaded_names();
+  /// The library that the loader calls `path` is a result of the run, so it is neither compared nor pinned.
+  void add_generated_library(const std::string& path);
   /// Returns a loaded file that a process wants to open for writing, or that has no lease and was modified.
   std::optional<Path> find_overwritten_file();
   /// Pins the objects that scan_objects() has found since the last call, except those of the system. The calling thread
@@ -37,6 +42,7 @@ class LoadedCode {
     Descriptor file;  ///< Not open for a library of the system, or if the file was replaced before the scan.
     CodeFile initial_state;
     std::atomic<bool> has_lease = false;
+    std::string loaded_name;  ///< Its file name, if that names a ComponentKind::loaded_code.
   };
 
   const Path directory_;
@@ -45,6 +51,8 @@ class LoadedCode {
   std::map<std::pair<std::uintptr_t, std::string>, std::shared_ptr<Object>> objects_;  ///< By address and name.
   std::map<std::string, Path> paths_;  ///< Of the first object with each file name.
   std::vector<std::shared_ptr<Object>> unpinned_objects_;
+  std::set<std::string> generated_paths_;
+  std::vector<std::string> unloaded_names_;
 };
 
 struct CodeWatchHandlers {

@@ -162,6 +162,12 @@ void ProgramIdentity::add_loaded_code() {
     throw Error(fmt::format("{}. Restore it, or pass --resume --accept-changed-program", error.what()));
   }
   unmerged_code_.clear();
+  if (!options_.take_unloaded_names) return;
+  // Nodes may each load another library of one name for a moment, so those are compared only by their paths.
+  for (const std::string& name : options_.take_unloaded_names()) {
+    const std::pair key(ComponentKind::loaded_code, name);
+    if (new_components_.erase(key) != 0) known_.erase(key);
+  }
 }
 
 ComponentHashes ProgramIdentity::take_new_components() {

@@ -70,6 +70,8 @@ class ProgramIdentity {
     bool is_changed_program_accepted = false;
     /// Returns the components that the process has loaded since the last call.
     std::function<ComponentHashes()> scan_code{};
+    /// Returns the file names of the libraries that those calls have found unloaded.
+    std::function<std::vector<std::string>()> take_unloaded_names{};
   };
 
   ProgramIdentity(ComponentHashes initial_components, Options options)

@@ -17,6 +17,11 @@
 #include "files/preload/spawn_actions.hpp"
 #include "files/preload/task_commands.hpp"
 #include "files/preload/wrapper_process.hpp"
+#include "identity/unload_hook.hpp"
+
+extern "C" {
+reprise::GeneratedLibraryHook reprise_generated_library_hook = nullptr;
+}
 
 using namespace reprise::files;
 
@@ -251,6 +256,9 @@ void* run_thread(void* memory) {
     redirect_libc_symbols();
   if (std::strchr(path, '/') == nullptr) return path;
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});
+  // The reply's value tells whether the run has written the file. A path in /proc names a descriptor, as of a memfd.
+  const bool is_generated = reply.value != 0 || std::string_view(path).starts_with("/proc/");
+  if (const auto hook = reprise_generated_library_hook.load(); hook != nullptr && is_generated) hook(reply.get_path());
   if (reply.get_path() == path) return path;
   std::free(std::exchange(located_path, strdup(reply.get_path())));
   return located_path;

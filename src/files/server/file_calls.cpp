@@ -709,10 +709,11 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
   }
+  const bool is_generated = file.source != FileSource::original;
   if (needs_snapshot(file, access)) {
     std::string location =
         editor_.get_content_history().locate_snapshot(file, access.caller.position, view_.format_path(file.path));
-    if (!location.empty()) return {.text = std::move(location)};
+    if (!location.empty()) return {.text = std::move(location), .value = is_generated};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
   if (is_executed && !is_task(access) && is_statically_linked(file.location)) {
@@ -727,8 +728,10 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
-  if (file.location == file.path && !has_placeholder)
-    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_other_directory ? "" : file.path};
+  if (file.location == file.path && !has_placeholder) {
+    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_other_directory ? "" : file.path,
+            .value = is_generated};
+  }
   const FileState content = view_.require_content(file, access);
   const auto libraries = list_origin_libraries(view_, content, access);
   const std::string root = editor_.get_private_files().allocate_location();
@@ -742,7 +745,7 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
     fs::create_directories(get_parent_path(root + library_path));
     fs::create_symlink(library.location, root + library_path);
   }
-  return {.text = location};
+  return {.text = location, .value = is_generated};
 }
 
 FileReply FileCalls::canonicalize_path(const std::string& path, const Access& access) {
