@@ -1,0 +1,35 @@
+# Leads about the operator's commands
+
+A model tester listed them for 0.4.0. Another model examined them after the fixes of run identity.
+
+| Lead | Result |
+| --- | --- |
+| A resume that saves no checkpoint forgets `--accept-changed-program` | Reproduced, and intended: the checkpoint is still the other program's. The refusal changes nothing, and the option is not needed after the next checkpoint |
+| A `coastal --initial-state RUN_DIRECTORY` run is refused once its source has been resumed | Reproduced, and intended: the input has changed. The refusal names the file |
+| A resume on more nodes warns of unavailable states | Refuted by a resume from 3 nodes on 8 |
+| `reprise node --overwrite` or `--resume` in a live local run | Refuted: both are refused |
+| `--overwrite` deletes before it finds the `--checkpoint-directory` in use | Refuted: it is refused, and the earlier checkpoint stays |
+| An empty `status.json` makes a requeued job fail | Refuted with `--job-id`: it resumes |
+| A requeue before the first start ignores `--overwrite` | Refuted with `--job-id`: it overwrites |
+| A moved case keeps a dangling `.reprise-files-*` link | Refuted for a run without a checkpoint: the next command removes it |
+| Two kept checkpoints with one name | Fixed: branches-equal-checkpoint-names |
+| An unpacked backup keeps later release markers | Fixed: restores-collect-after-unpacked-backup |
+| `--overwrite` on a copy deletes the original's file versions | Untried on two file systems. By reading, `remove_journals` spares those of an original |
+| A `cp -al` backup follows the live record | Fixed: `AHardLinkBackupKeepsItsRecord` |
+| A host that `--overwrite` has left out | Fixed: operator-stale-disk-of-overwritten-run |
+| A copy and its original fence each other in a site's etcd | A copy has keys of its own: operator-site-etcd-copy. Concurrent runs are untried |
+| `--accept-changed-program` covers later recoveries | Fixed: `AcceptingAChangedProgramDoesNotCoverALaterTakeover` |
+| An extension of a run of 0.3.0 that holds the future of its request | Untried |
+| Slurm on several hosts, a site's etcd with TLS or users, partitions during a resume or a collect | Untried here |
+| `mpirun --enable-recovery` exits with 0 after a failure | Reproduced, with status 3 on every node. The status is Open MPI's. Not fixed |
+| Two rolled-back disks hide a checkpoint; a minority holds all three copies; too few nodes return after an outage | Untried here. Each exceeds the documented fault model |
+
+**A run that 0.4.0 has overwritten with one node.** A resume on one node takes the new run. One on three takes the overwritten run, as 0.4.0 does, and moves the
+other's checkpoints to `other-runs/`. The states equal those of a run on three nodes whose node 0 has an old disk, which must resume, so they allow no fix.
+
+**`compute_checksum` collides for tiny tiles.** XXH3 XORs the seed, here the tile index, into a short input. Two tiles of three bytes have equal checksums with
+`0 0 0` and with `0 0 7`. By the formula alone, so have two tiles of two `int64_t` with 0 and with 3. The value still equals the sequential one, and the runtime decides nothing by it.
+Not changed: another seed would change the checksums that users have recorded, and those in the logs of stored runs.
+
+**Random sequences of commands.** 97 of 99 new seeds passed. One repeated a line after SIGINT to `reprise node`, which by reading is the documented limit between printing and
+recording. One stopped after a takeover with a log that only the lost machine had, which is a known issue.
