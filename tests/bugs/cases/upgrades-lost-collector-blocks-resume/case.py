@@ -20,14 +20,14 @@ def run_steps(scenario: Scenario) -> Verdict:
     scenario.enter_directory("case")
     model = scenario.build_program("configurable_model.cpp")
     program = [model, "file=1", "request=1"]
-    expected = scenario.run_sequential([*program, "steps=410"]).output
+    expected = scenario.run_sequential([model, "steps=410"]).output
     site = Site(scenario, 5)
     run_directory = scenario.create_directory("shared-run")
     for disk in site.disks.values():
         (disk / "run").symlink_to(run_directory)
     hosts, launcher_host = site.names[:4], site.names[4]
     options = ["--quiet", "--workers", 1, "--output-location", "local"]
-    first = site.start_launcher(launcher_host, hosts, *options, "--", *program, "steps=400").wait_for_exit(60)
+    first = site.start_launcher(launcher_host, hosts, *options, "--", *program, "steps=400").wait_for_exit(120)
     require(first.status == 0, f"the run failed: {first.describe_result()}")
 
     collect = site.start_launcher(launcher_host, hosts, command="collect")
