@@ -131,6 +131,7 @@ enum class Operation : std::uint8_t {
   report_read_mapping,
   /// mprotect() has added PROT_WRITE to `size` bytes at the address `value`, or has failed with the errno `flags`.
   report_protection,
+  report_extended_mapping,  ///< Precedes an mremap() that extends the mapping at the address `value`.
   report_unmapping,
   report_library_file,
   report_library_close,

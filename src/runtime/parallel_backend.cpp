@@ -304,7 +304,10 @@ class ParallelBackend final : public Backend {
   }
 
   /// Blocks on every node until node 0 has published the output of the launch that was just released.
-  [[gnu::noinline]] static void wait_for_publication(EpochRuntime& epoch) {
+  [[gnu::noinline]] void wait_for_publication(EpochRuntime& epoch) const {
+    std::optional<StallDetector> detector;  // See wait_for_tasks().
+    if (stream_.context.options.worker_count > 1 && files::has_server())
+      detector.emplace(files::report_stalled_launch, true);
     epoch.block_until([&] { return epoch.get_engine().are_outputs_published(); });
     epoch.run_collective({.purpose = Collectives::Purpose::output, .ordinal = 1});
     files::report_published_outputs();

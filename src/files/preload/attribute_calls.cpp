@@ -69,14 +69,15 @@ int translate_status(int result, struct stat* status, int descriptor, const File
   if (result != 0) return result;
   std::tie(status->st_dev, status->st_ino) = get_visible_id({status->st_dev, status->st_ino}, expected);
   status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, descriptor, expected);
+  if (expected.is_set) {
+    status->st_mode = S_IFREG | expected.mode;
+    status->st_size = expected.size;
+    status->st_mtim = convert_to_timespec(expected.modification_time);
+  }
   if (expected.snapshot_id != FileId{}) {
     status->st_blocks = count_snapshot_blocks(status->st_size);
     status->st_ctim = status->st_mtim;  // That of the snapshot changes while tasks read it.
   }
-  if (!expected.is_set) return 0;
-  status->st_mode = S_IFREG | expected.mode;
-  status->st_size = expected.size;
-  status->st_mtim = convert_to_timespec(expected.modification_time);
   return 0;
 }
 
@@ -88,16 +89,17 @@ int translate_status(int result, struct statx* status, int descriptor, const Fil
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
   status->stx_nlink = count_visible_links(status->stx_nlink, status->stx_mode, descriptor, expected);
+  if (expected.is_set) {
+    const timespec time = convert_to_timespec(expected.modification_time);
+    status->stx_mode = S_IFREG | expected.mode;
+    status->stx_size = expected.size;
+    status->stx_mtime.tv_sec = time.tv_sec;
+    status->stx_mtime.tv_nsec = time.tv_nsec;
+  }
   if (expected.snapshot_id != FileId{}) {
     status->stx_blocks = count_snapshot_blocks(status->stx_size);
     status->stx_ctime = status->stx_mtime;
   }
-  if (!expected.is_set) return 0;
-  const timespec time = convert_to_timespec(expected.modification_time);
-  status->stx_mode = S_IFREG | expected.mode;
-  status->stx_size = expected.size;
-  status->stx_mtime.tv_sec = time.tv_sec;
-  status->stx_mtime.tv_nsec = time.tv_nsec;
   return 0;
 }
 

@@ -1,6 +1,7 @@
 // The functions that write a stream's buffer to its file without adding to it.
 #include <stdio_ext.h>
 
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -43,7 +44,9 @@ int fclose(FILE* stream) {
 
 int fseek(FILE* stream, long offset, int origin) {
   renew_snapshot(stream->_fileno);
-  return call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
+  const int result = call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
+  check_task_read(stream->_fileno);  // The call may read a block, or the size.
+  return result;
 }
 REPRISE_ALIAS(fseeko, fseek);
 REPRISE_ALIAS(fseeko64, fseek);

@@ -1,5 +1,6 @@
 #include "files/preload/kept_snapshots.hpp"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/stat.h>
 
@@ -64,6 +65,12 @@ bool lock_descriptor(int descriptor, std::uint64_t position) {
   }
 }
 
+void request_renewal(int descriptor, std::uint64_t position, ReceivedReply& reply) {
+  call_server(
+      {Operation::renew_snapshot, {.scope = Scope::task, .position = position}, {descriptor}, 0, tokens[descriptor]},
+      "", "", reply);
+}
+
 void renew_for_task(int descriptor, std::uint64_t position) {
   // The descriptor may have been closed, and its number reused.
   const DescriptorKind kind = get_descriptor_kind(descriptor);
@@ -71,8 +78,7 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   const std::uint64_t token = tokens[descriptor];
   if (token == 0 || is_snapshot_valid(descriptor, position)) return;
   ReceivedReply reply;
-  call_server({Operation::renew_snapshot, {.scope = Scope::task, .position = position}, {descriptor}, 0, token}, "", "",
-              reply);
+  request_renewal(descriptor, position, reply);
   if (redirect_descriptor(descriptor, reply.descriptor)) set_descriptor_kind(descriptor, kind);
   if (reply.descriptor >= 0 || reply.status.snapshot_id != FileId{})
     set_snapshot_id(descriptor, reply.status.snapshot_id);
@@ -86,7 +92,30 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   std::strcpy(entry->location.data(), reply.text.data());  // NOLINT(*-strcpy): the sizes are equal.
 }
 
+pid_t table_owner_pid = 0;  ///< The child of vfork() has another pid, and shares these tables.
+
+[[gnu::constructor]] void register_table_owner() {
+  table_owner_pid = getpid();
+  pthread_atfork(nullptr, nullptr, [] { table_owner_pid = getpid(); });
+}
+
+/// For the child of vfork(), whose descriptors are its own. The tables must keep describing those of its parent.
+void renew_without_tables(int descriptor, std::uint64_t position) {
+  if (!get_descriptor_kind(descriptor).is_from_task) return;
+  ReceivedReply reply;
+  request_renewal(descriptor, position, reply);
+  redirect_descriptor(descriptor, reply.descriptor);
+  syscall(SYS_close, reply.descriptor);
+}
+
 }  // namespace
+
+void renew_inherited_snapshots() {
+  if (!is_in_task()) return;
+  visit_open_descriptors([](int descriptor) {
+    if (syscall(SYS_fcntl, descriptor, F_GETFD) == 0) renew_snapshot(descriptor);
+  });
+}
 
 void set_snapshot_token(int descriptor, std::uint64_t token, FileId snapshot_id) {
   if (!DescriptorTable<std::uint64_t>::contains(descriptor) || (token == 0 && tokens[descriptor] == 0)) return;
@@ -122,6 +151,11 @@ SnapshotLock::SnapshotLock(int descriptor) {
   if (caller.scope != Scope::task) {
     // A task may pass its descriptor to a thread of the program.
     if (end_live_file(descriptor)) renew_for_task(descriptor, positions[descriptor]);
+    errno = previous_error;
+    return;
+  }
+  if (positions[descriptor] != caller.position && getpid() != table_owner_pid) {
+    renew_without_tables(descriptor, caller.position);
     errno = previous_error;
     return;
   }

@@ -16,6 +16,8 @@ FileId get_snapshot_id(int descriptor);
 std::uint64_t get_snapshot_position(int descriptor);
 /// Call this before a use of `descriptor` that depends on its content or size. Preserves errno.
 void renew_snapshot(int descriptor);
+/// Calls that for the descriptors which the program of the next exec() inherits.
+void renew_inherited_snapshots();
 
 /// Calls renew_snapshot(), and keeps the tasks of other launches from replacing the snapshot during a positional read.
 class SnapshotLock {

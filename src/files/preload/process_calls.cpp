@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/libc_symbols.hpp"
 #include "files/preload/spawn_actions.hpp"
 #include "files/preload/task_commands.hpp"
@@ -352,10 +353,12 @@ int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t*
 }
 
 int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
+  renew_inherited_snapshots();
   return start_program(path, false, arguments, variables, REPRISE_NEXT(execve));
 }
 
 int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
+  renew_inherited_snapshots();
   return start_program(path, true, arguments, variables, REPRISE_NEXT(execvpe));
 }
 

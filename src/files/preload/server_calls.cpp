@@ -25,6 +25,7 @@ std::array<char, 96> server_assignment;
 bool is_in_container = false;
 bool is_task_process = false;
 std::atomic<bool> has_children;
+std::atomic<bool> has_task_children;
 constinit Caller process_task{Scope::task};  ///< Of a process that a task has started.
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
@@ -245,20 +246,21 @@ bool is_intercepting() { return get_server_assignment() != nullptr && describe_c
 
 void prepare_child_process() {
   end_live_files();
-  if (!is_in_task()) has_children = true;
+  (is_in_task() ? has_task_children : has_children) = true;
   prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
 
 void report_position_to_children() {
-  static std::atomic<std::uint64_t> reported_position;
+  static std::array<std::atomic<std::uint64_t>, 2> reported_positions;  // Of the program and of tasks.
   const Caller caller = describe_caller();
-  const std::uint64_t position = caller.can_wait ? caller.position : caller.seen_position;
-  if (caller.scope == Scope::program && position != 0 && reported_position.exchange(position) != position)
+  const std::uint64_t position =
+      caller.position != max_position ? std::max(caller.position, caller.running_positions.last) : caller.seen_position;
+  if (position != 0 && reported_positions[caller.scope == Scope::task ? 1 : 0].exchange(position) != position)
     const ServerCall reply(Operation::report_position, {});
 }
 
-bool has_started_child() { return has_children; }
+bool has_started_child() { return has_children || (has_task_children && !is_task_process && is_in_task()); }
 
 bool is_in_library(const void* address, std::initializer_list<const char*> names) {
   std::pair query(reinterpret_cast<std::uintptr_t>(address), names);

@@ -43,7 +43,7 @@ const Counters& get_counters();
 bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
-/// Whether code outside tasks has called that.
+/// Whether code outside tasks has called that, or in a task whether any code has.
 bool has_started_child();
 /// Precedes a message to a running child, whose file calls the server orders at the program's last known position.
 void report_position_to_children();

@@ -3,6 +3,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <bit>
+#include <cstdarg>
+
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
 
@@ -93,6 +96,16 @@ int munmap(void* address, size_t length) noexcept {
   if (address != nullptr && replace_address(address, nullptr, used_entry_count))
     const ServerCall reply(Operation::report_unmapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
   return REPRISE_NEXT(munmap)(address, length);
+}
+
+void* mremap(void* address, size_t length, size_t new_length, int flags, ...) noexcept {
+  va_list arguments;
+  va_start(arguments, flags);
+  void* new_address = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(arguments, void*) : nullptr;
+  va_end(arguments);
+  if (address != nullptr && new_length > length && replace_address(address, address, used_entry_count))
+    const ServerCall reply(Operation::report_extended_mapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
+  return std::bit_cast<void*>(syscall(SYS_mremap, address, length, new_length, flags, new_address));
 }
 
 int mprotect(void* address, size_t length, int protection) noexcept {

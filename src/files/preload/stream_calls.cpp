@@ -76,6 +76,20 @@ auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
   return result;
 }
 
+/// Returns the result of the C library's `Name`, which reads one character.
+template <SymbolName Name>
+int read_character(std::FILE* stream) {
+  const auto function = reinterpret_cast<int (*)(std::FILE*)>(NextSymbol<Name>::get_address());
+  return stream->_IO_read_ptr < stream->_IO_read_end ? function(stream) : read_stream(stream, function, stream);
+}
+
+/// The same for a version of vfscanf(), whose symbol depends on the caller's language standard.
+template <SymbolName Name>
+int scan_stream(std::FILE* stream, const char* format, va_list arguments) {
+  using Function = int (*)(std::FILE*, const char*, va_list);
+  return read_stream(stream, reinterpret_cast<Function>(NextSymbol<Name>::get_address()), stream, format, arguments);
+}
+
 constexpr std::int32_t internal_unit_flag = 1 << 14;
 
 struct FortranLibrary {
@@ -270,6 +284,40 @@ ssize_t getdelim(char** line, size_t* size, int delimiter, FILE* stream) {
   return read_stream(stream, REPRISE_NEXT(getdelim), line, size, delimiter, stream);
 }
 REPRISE_ALIAS(__getdelim, getdelim);
+ssize_t reprise_read_line(char** line, size_t* size, FILE* stream) { return getdelim(line, size, '\n', stream); }
+REPRISE_ALIAS(getline, reprise_read_line);
+
+size_t(fread_unlocked)(void* items, size_t item_size, size_t item_count, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(fread_unlocked), items, item_size, item_count, stream);
+}
+char* fgets_unlocked(char* line, int size, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(fgets_unlocked), line, size, stream);
+}
+
+int fgetc(FILE* stream) { return read_character<"fgetc">(stream); }
+REPRISE_ALIAS(getc, fgetc);
+/// The inline getc_unlocked() calls this when the buffer is empty.
+int __uflow(FILE* stream) { return read_character<"__uflow">(stream); }
+
+#define REPRISE_DEFINE_SCAN(prefix)                                                    \
+  int reprise_##prefix##vfscanf(FILE* stream, const char* format, va_list arguments) { \
+    return scan_stream<#prefix "vfscanf">(stream, format, arguments);                  \
+  }                                                                                    \
+  int reprise_##prefix##fscanf(FILE* stream, const char* format, ...) {                \
+    va_list arguments;                                                                 \
+    va_start(arguments, format);                                                       \
+    const int result = reprise_##prefix##vfscanf(stream, format, arguments);           \
+    va_end(arguments);                                                                 \
+    return result;                                                                     \
+  }                                                                                    \
+  REPRISE_ALIAS(prefix##vfscanf, reprise_##prefix##vfscanf);                           \
+  REPRISE_ALIAS(prefix##fscanf, reprise_##prefix##fscanf)
+REPRISE_DEFINE_SCAN();
+REPRISE_DEFINE_SCAN(__isoc99_);
+#if __GLIBC_PREREQ(2, 38)
+REPRISE_DEFINE_SCAN(__isoc23_);
+#endif
+
 void clearerr(FILE* stream) noexcept {
   renew_snapshot(stream->_fileno);
   REPRISE_NEXT(clearerr)(stream);

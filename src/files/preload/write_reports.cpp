@@ -46,7 +46,7 @@ std::uint64_t find_write_position() {
 void prepare_range(int descriptor, off_t offset, std::uint64_t size, std::uint64_t backward_size) {
   const std::uint64_t position = find_write_position();
   const bool may_reach_child =
-      descriptor > STDERR_FILENO && has_started_child() && describe_caller().scope == Scope::program;
+      descriptor > STDERR_FILENO && has_started_child() && describe_caller().scope != Scope::runtime;
   struct stat status {};
   if ((position == 0 && !may_reach_child) || syscall(SYS_fstat, descriptor, &status) != 0) return;
   if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) report_position_to_children();

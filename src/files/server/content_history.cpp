@@ -77,6 +77,14 @@ void ContentHistory::keep_bytes(const std::string& location, std::uint64_t size,
   record.failure = error.what();
 }
 
+void ContentHistory::add_mapped_file(const std::string& location) {
+  // Tasks take a kept snapshot for current until the status change time changes, which chmod() does.
+  struct stat status {};
+  if (stat(location.c_str(), &status) == 0 && mapped_ids_.emplace(status.st_dev, status.st_ino).second &&
+      S_ISREG(status.st_mode) && !snapshots_.empty())
+    chmod(location.c_str(), status.st_mode & ALLPERMS);
+}
+
 std::uint64_t ContentHistory::get_end_position(const FileState& file, std::uint64_t last_position) const {
   const auto records = records_.find(get_original_id(file));
   if (records == records_.end()) return 0;
@@ -162,6 +170,8 @@ ContentHistory::Snapshot& ContentHistory::get_snapshot(const FileState& file, Fi
   evict_snapshots(id, attributes.size);
   Descriptor content = create_file(attributes.size);
   check_system_call(ftruncate(content.get(), attributes.size), "ftruncate");
+  if (struct stat status{}; stat(file.location.c_str(), &status) == 0)
+    std::ignore = fchown(content.get(), -1, status.st_gid);
   snapshot_order_.push_back(key);
   return snapshots_[key] = {.file = std::move(content), .source_location = file.location};
 }

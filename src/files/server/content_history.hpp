@@ -24,8 +24,8 @@ class ContentHistory {
   /// length. Returns the offset from which further changes at that position need no call.
   std::uint64_t keep_range(const std::string& location, std::uint64_t position, std::uint64_t offset,
                            std::uint64_t size);
-  /// Stores to a mapping of `id` may change its content and not its times.
-  void add_mapped_file(FileId id) { mapped_ids_.insert(id); }
+  /// Stores to a mapping of the file at `location` may change its content and not its times.
+  void add_mapped_file(const std::string& location);
   /// The number of the next record.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
   /// The unfinished tasks before the result see another content of the program's `file` than one at `last_position`.

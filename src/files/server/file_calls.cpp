@@ -235,13 +235,25 @@ FileReply FileCalls::open_for_task(const FileState& file, int flags, const Acces
                      .snapshot_id = history.get_snapshot_id(file, access.caller.position)}};
 }
 
-std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, const Access& access) {
+std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, const Access& access) try {
   const auto path = snapshot_paths_.find(token >> 32U);
   if (path == snapshot_paths_.end()) return std::nullopt;
   FileState file = resolve_path(path->second, false, access);
   // A descriptor keeps its file if the program has given the path to another one.
   if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return std::nullopt;
   return file;
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOENT) throw;
+  return std::nullopt;  // A directory of the path is gone.
+}
+
+bool FileCalls::has_moved(std::uint64_t token) const {
+  const auto entry = snapshot_paths_.find(token >> 32U);
+  for (std::string path = entry != snapshot_paths_.end() ? entry->second : ""; !path.empty();
+       path = get_parent_path(path)) {
+    if (moved_paths_.contains(path)) return true;
+  }
+  return false;
 }
 
 std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const Access& access) {
@@ -316,6 +328,10 @@ FileReply FileCalls::renew_snapshot(const std::string& descriptor_path, std::uin
                                     const Access& access) {
   if (is_input_token(token)) return renew_input(descriptor_path, token, access);
   const std::optional<FileState> found_file = find_snapshot_file(token, access);
+  if (!found_file && has_moved(token) && !view_.role.are_launches_synchronous) {
+    throw LaunchConflictError(fmt::format("tasks keep {} open, which the program has renamed",
+                                          view_.format_path(snapshot_paths_.at(token >> 32U))));
+  }
   if (!found_file) return {};
   const FileState& file = *found_file;
   if (flags == O_PATH) return {.descriptor = open_snapshot(file, O_PATH, access)};
@@ -393,6 +409,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   }
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
   if (file.kind == FileKind::fifo) {
+    if (view_.role.is_writer() && file.location != file.path && !is_task(access) && fifos_.move_unopened_fifo(file))
+      return open_file(path, flags, mode, access);
     FileReply reply = reply_with_fifo(file);
     reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags) ? 1 : 0;
     return reply;
@@ -685,10 +703,16 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   const FileId snapshot_id = needs_snapshot(file, access)
                                  ? editor_.get_content_history().get_snapshot_id(file, access.caller.position)
                                  : FileId{};
+  if (snapshot_id != FileId{}) {
+    // Only the file itself has its group and its extended attributes.
+    Descriptor snapshot = open_snapshot(file, O_PATH, access);
+    const FileAttributes launch = read_attributes(snapshot);
+    return {.descriptor = launch.mode == file.mode ? open_location(file, O_PATH) : std::move(snapshot),
+            .status = {true, launch.mode, launch.size, launch.modification_time, file.link_count, snapshot_id}};
+  }
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {is_version && file.source == FileSource::original, attributes.mode, attributes.size,
-                     attributes.modification_time,
-                     snapshot_id != FileId{} ? file.link_count : copies_.count_links(file), snapshot_id}};
+                     attributes.modification_time, copies_.count_links(file)}};
 }
 
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
@@ -803,7 +827,7 @@ FileReply FileCalls::make_special_file(const std::string& path, mode_t mode, con
   editor_.replace_file(file, access, true, [&](const std::string& location) {
     create_fifo(location, mode & ALLPERMS);
     apply_umask(location, mode & ALLPERMS, access.pid);
-    fifos_.add_fifo(location);
+    fifos_.add_fifo(location, file.path);
   });
   return {};
 }
@@ -852,6 +876,8 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   check_directory_is_writable(destination);
   resolve_tree(view_, editor_, source, access);
   editor_.move_entry(source, destination, access);
+  if (!snapshot_paths_.empty() && (source.is_directory() || source.source == FileSource::program))
+    moved_paths_.insert(source.path);
   if (source.is_directory()) view_.move_private_bytecode_caches(source.path, destination.path);
   return {};
 }

@@ -405,13 +405,8 @@ FileReply FileServer::handle_request(Request request) {
   };
   switch (request.operation) {
     case Operation::get_working_directory:
-    case Operation::check_variable: {
-      const std::string text =
-          request.operation == Operation::check_variable ? request.paths[0] : get_absolute_path(request, 0);
-      if (const std::uint64_t position = find_ambiguous_position(request, text, access))
-        return {.outcome = Outcome::ambiguous, .value = position};
-      return {.text = text};
-    }
+    case Operation::check_variable:
+      return handle_context_request(request, access);
     case Operation::declare_output:
       return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
                                               request.flags == O_DIRECTORY, request.size != 0, access)};
@@ -419,6 +414,8 @@ FileReply FileServer::handle_request(Request request) {
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
     case Operation::report_position:
+      if (caller.scope == Scope::task && request.pid == view_.issuing_pid)
+        task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
@@ -469,6 +466,14 @@ FileReply FileServer::handle_request(Request request) {
   }
 }
 
+FileReply FileServer::handle_context_request(const Request& request, const Access& access) {
+  const std::string text =
+      request.operation == Operation::check_variable ? request.paths[0] : get_absolute_path(request, 0);
+  if (const std::uint64_t position = find_ambiguous_position(request, text, access))
+    return {.outcome = Outcome::ambiguous, .value = position};
+  return {.text = text};
+}
+
 FileReply FileServer::handle_container_request(Request request, Access access, const ContainerMounts& mounts) {
   const Operation operation = request.operation;
   const std::string& working_directory = view_.options.working_directory;
@@ -503,6 +508,13 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return calls_.renew_snapshot(location, request.value, request.flags, access);
     case Operation::report_read_mapping:
       calls_.add_read_mapping(location, request.value, request.size, request.token, access);
+      return {};
+    case Operation::report_extended_mapping:
+      if (SharedFiles::ReadMapping* mapping =
+              editor_.get_shared_files().find_read_mapping(request.pid, request.value)) {
+        if (mapping->is_snapshot) SharedFiles::throw_mapping_conflict(mapping->name);
+        mapping->end_offset = unknown_size;
+      }
       return {};
     case Operation::report_protection:
       record_protection(request, access);
@@ -556,7 +568,7 @@ void FileServer::record_protection(const Request& request, const Access& access)
     if (request.flags != 0) {
       calls_.make_mapped_file_writable(file.inode, access);
     } else if (id.second == file.inode && !is_system_path(file.path)) {
-      editor_.get_content_history().add_mapped_file(id);
+      editor_.get_content_history().add_mapped_file(file.path);
       editor_.get_shared_files().add_mapping(request.pid, file.address, id, access.caller.position);
       if (view_.oldest_task_position < access.caller.position || counters_->has_snapshot_mappings)
         prepare_write(file.path, file.offset, file.size, access);
@@ -575,7 +587,7 @@ void FileServer::record_shared_file(const Request& request) {
   if (request.operation == Operation::report_unmapping)
     return files.remove_mapping(request.pid, request.value, position);
   const FileId id = read_file_id(get_peer_descriptor_path(request.pid, descriptor));
-  editor_.get_content_history().add_mapped_file(id);
+  editor_.get_content_history().add_mapped_file(get_peer_descriptor_path(request.pid, descriptor));
   if (request.caller.scope == Scope::program) files.add_mapping(request.pid, request.value, id, position);
 }
 
@@ -607,8 +619,6 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
   if (is_listing || file.source != FileSource::program || file.kind != FileKind::regular) return position;
   if (is_read && editor_.get_shared_files().is_shared(request.pid, get_original_id(file), request.caller.position))
     return std::min(request.caller.position, last_position);
-  // The program's own threads often poll the size of a file.
-  if (!is_read && access.caller.scope != Scope::task) return position;
   return std::max(position, editor_.get_content_history().get_end_position(file, last_position));
 }
 
@@ -626,7 +636,12 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
     return std::max(find_directory_change(request, last_position),
                     find_change_position(request, path, view_access, last_position));
   };
-  const auto [first_position, last_position] = caller.running_positions;
+  auto [first_position, last_position] = caller.running_positions;
+  // A process that one task has started may serve the later tasks that have written to a pipe.
+  if (caller.scope == Scope::task && request.pid != view_.issuing_pid && caller.position < task_message_position_) {
+    first_position = first_position < last_position ? first_position : caller.position;
+    last_position = std::max(last_position, task_message_position_);
+  }
   std::uint64_t position = 0;
   bool is_conflict = false;
   if (view_.role.are_launches_synchronous) return 0;
@@ -639,9 +654,9 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
     is_conflict = position != 0 && request.have_tasks_finished == false;
   }
   if (!is_conflict) return position;
-  throw LaunchConflictError(
-      fmt::format("a thread that may work for a task uses {}, which has changed since the launch of that task",
-                  is_variable ? "the variable " + path : view_.format_path(path)));
+  throw LaunchConflictError(fmt::format(
+      "a thread or a process that may work for a task uses {}, which has changed since the launch of that task",
+      is_variable ? "the variable " + path : view_.format_path(path)));
 }
 
 FileReply FileServer::handle_output_request(const Request& request) {

@@ -68,6 +68,8 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  /// For the working directory or a variable.
+  FileReply handle_context_request(const Request& request, const Access& access);
   /// For a path call of a process in another mount namespace.
   FileReply handle_container_request(Request request, Access access, const ContainerMounts& mounts);
   FileReply handle_descriptor_request(const Request& request, const Access& access);
@@ -126,6 +128,7 @@ class FileServer {
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
   std::string last_used_path_;
+  std::uint64_t task_message_position_ = 0;  ///< Of the latest task that has written to a pipe or a socket.
   std::chrono::steady_clock::time_point next_prefix_update_time_;
   std::jthread thread_;
 };

@@ -8,9 +8,9 @@
 
 namespace reprise::files {
 
-void ProgramFifos::add_fifo(const std::string& location) {
+void ProgramFifos::add_fifo(const std::string& location, const std::string& path) {
   const FileId id = read_file_id(location);  // A removed FIFO may have had the same inode.
-  fifos_[id] = {};
+  fifos_[id] = {path, location, creation_counts_[path]++};
   waiting_ids_.erase(id);
 }
 
@@ -18,8 +18,9 @@ bool ProgramFifos::prepare_open(const FileState& file, int flags) {
   const auto entry = fifos_.find(read_file_id(file.location));
   if (entry == fifos_.end() || (flags & O_PATH) != 0) return false;
   auto& [id, fifo] = *entry;
-  fifo = {file.path, file.location, fifo.has_reader || (flags & O_ACCMODE) != O_WRONLY,
-          fifo.has_writer || (flags & O_ACCMODE) != O_RDONLY};
+  fifo.location = file.location;
+  fifo.has_reader |= (flags & O_ACCMODE) != O_WRONLY;
+  fifo.has_writer |= (flags & O_ACCMODE) != O_RDONLY;
   if (fifo.has_reader && fifo.has_writer) {
     waiting_ids_.erase(id);
     return false;
@@ -40,7 +41,7 @@ void ProgramFifos::confirm_open(FileId id) {
 }
 
 std::string ProgramFifos::get_note_name(const Fifo& fifo) const {
-  return view_.get_note_name(fifo.has_writer ? "fifo-reader" : "fifo-writer", fifo.path);
+  return view_.get_note_name(fmt::format("fifo-{}-{}", fifo.has_writer ? "reader" : "writer", fifo.ordinal), fifo.path);
 }
 
 bool ProgramFifos::has_outside_peer(const Fifo& fifo) {
@@ -54,24 +55,36 @@ void ProgramFifos::append_sources(std::vector<pollfd>& sources) const {
 }
 
 bool ProgramFifos::discard_bytes(const Descriptor& reader) {
-  // Before the first writer has come, read() would return 0 too.
-  if (pollfd source{reader.get(), POLLIN, 0}; poll(&source, 1, 0) <= 0) return true;
   std::string bytes(fcntl(reader.get(), F_GETPIPE_SZ), '\0');
   std::ignore = read(reader.get(), bytes.data(), bytes.size());
   return read(reader.get(), bytes.data(), bytes.size()) != 0;
 }
 
 void ProgramFifos::serve_fifos() {
-  std::erase_if(readers_, [](const auto& entry) { return !discard_bytes(entry.second); });
+  for (auto& [id, reader] : readers_) {
+    // Without the server's own write access, the end of the file shows that the program has closed the FIFO.
+    if (view_.role.is_writer()) reader = open_path(get_descriptor_path(reader), O_RDONLY | O_NONBLOCK);
+    if (discard_bytes(reader) && view_.role.is_writer()) refuse_fifo(fifos_.at(id));
+  }
+  if (view_.role.is_writer()) readers_.clear();
   std::erase_if(waiting_ids_, [&](FileId id) {
     const Fifo& fifo = fifos_.at(id);
-    if (read_file_id(fifo.location) != id) return true;
+    if (read_file_id(fifo.location) != id || readers_.contains(id)) return true;
     if (!has_outside_peer(fifo)) return false;
-    if (fifo.has_reader) refuse_fifo(fifo);
-    readers_[id] = Descriptor(open(fifo.location.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (fifo.has_reader || view_.role.is_writer()) refuse_fifo(fifo);
+    readers_[id] = open_path(fifo.location, O_RDWR | O_NONBLOCK);  // It stays open between the program's writers.
     return true;
   });
-  if (view_.role.is_writer() && !readers_.empty()) refuse_fifo(fifos_.at(readers_.begin()->first));
+}
+
+bool ProgramFifos::move_unopened_fifo(const FileState& file) {
+  const auto entry = fifos_.find(read_file_id(file.location));
+  if (entry == fifos_.end() || entry->second.has_reader || entry->second.has_writer ||
+      read_attributes(file.path).kind != FileKind::fifo)
+    return false;
+  fifos_[read_file_id(file.path)] = entry->second;
+  view_.changes.at(file.path).location = file.path;
+  return true;
 }
 
 void ProgramFifos::refuse_fifo(const Fifo& fifo) const {

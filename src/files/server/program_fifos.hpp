@@ -17,8 +17,10 @@ class ProgramFifos {
  public:
   explicit ProgramFifos(FileView& view) : view_(view) {}
 
-  /// The program has created a FIFO at `location`.
-  void add_fifo(const std::string& location);
+  /// The program has created the FIFO `path` at `location`.
+  void add_fifo(const std::string& location, const std::string& path);
+  /// For a new writer. Replaces its private `file` by the real one, unless a process has opened it.
+  bool move_unopened_fifo(const FileState& file);
   /// A process is about to open `file` with `flags`. Returns whether it must call confirm_open() afterwards.
   bool prepare_open(const FileState& file, int flags);
   /// That call has returned a descriptor of `id`, so the other end is open.
@@ -35,6 +37,7 @@ class ProgramFifos {
   struct Fifo {
     std::string path;
     std::string location;
+    std::uint64_t ordinal = 0;  ///< Among the FIFOs that the program has created at `path`.
     // Whether a process of the run has ever opened that end.
     bool has_reader = false;
     bool has_writer = false;
@@ -48,6 +51,7 @@ class ProgramFifos {
 
   FileView& view_;
   std::map<FileId, Fifo> fifos_;
+  std::map<std::string, std::uint64_t> creation_counts_;
   std::set<FileId> waiting_ids_;
   std::map<FileId, Descriptor> readers_;
 };

@@ -1,0 +1,29 @@
+"""Bug: After a recovery, a FIFO that the program has created before the checkpoint serves no outside reader.
+
+Trigger: rank 0 is killed before any process has opened the FIFO. The reader starts after the recovery.
+Control: no fault.
+"""
+
+import os
+
+from harness.runs import LocalRun, format_outcome
+from harness.scenario import PYTHON, Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def check_scenario(scenario: Scenario) -> Verdict:
+    marker_path = scenario.directory / "marker"
+    os.environ["REPRISE_DIRECT_PATHS"] = str(marker_path)
+    run = LocalRun(scenario)
+    run.start_launcher(["--nodes", "2", "--checkpoint-interval", "0"], [PYTHON, scenario.copy_source("model.py")])
+    run.wait_for_line("pause")
+    if not scenario.is_control:
+        run.kill_program(0)
+    marker_path.touch()
+    run.wait_for_line("opening")
+    reader = scenario.start_process(["cat", "rows"], run.working_directory).wait_for_exit(30)
+    status = run.wait_for_exit(30)
+    return (status, reader.output) == (0, "6\n"), "status 0 and the row 6", format_outcome(run, status, reader.output)
+
+
+run_scenario(check_scenario)

@@ -1,0 +1,25 @@
+"""Bug: The run hangs if a FIFO has an outside reader after a reader inside the run.
+
+Trigger: the script first reads its own FIFO, and later writes to it for an outside reader. `has_reader` stays set, so
+rank 0 notes no outside peer, and the other nodes wait in `open` for ever.
+Control: only the outside reader.
+"""
+
+from harness.processes import wait_until
+from harness.scenario import Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def check_scenario(scenario: Scenario) -> Verdict:
+    model = scenario.build_program("empty_model.c")
+    directory = scenario.create_directory("work")
+    first_use = "" if scenario.is_control else "echo test >rows & cat rows >/dev/null; wait;"
+    script = f"mkfifo rows; {first_use} touch ready; seq 1000 >rows; {model}; echo done"
+    run = scenario.start_run("--nodes 2 --workers 1", ["bash", "-c", script], directory)
+    wait_until((directory / "ready").exists, "the marker")
+    scenario.start_process(["cat", "rows"], directory)
+    run.wait_for_exit(15)
+    return run.result == (0, "done\n"), "status 0 and the line done", run.describe_result()
+
+
+run_scenario(check_scenario)
