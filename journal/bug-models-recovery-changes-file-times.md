@@ -12,3 +12,6 @@ Case: models-recovery-changes-file-times. Found by a model tester of the part `m
 
 **What remains.** A comparison of times within the fast-forward sees the present ones. So does any on a machine that lacks the earlier file, and one of
 a file that the failed epoch has changed after the checkpoint. Recording all times in the checkpoint would make it grow with each file.
+
+**A mistake of the first fix** (times-recovery-reverses-file-times; a model tester of the part `times`). Copies from one tick of the clock were each made
+older than the previous path, which reversed their order. They no longer limit each other.

@@ -7,3 +7,6 @@ Case: upgrades-export-swaps-field-names. Found by a model tester of the part `up
 **Cause.** A derived name was compared only with the names of earlier arrays.
 
 **Fix.** A name with a suffix or a replaced character is never that of another field.
+
+**A mistake of the first fix** (exits-export-equal-names-is-cubic; a model tester of the part `exits`). It searched all fields for each suffix, which took
+cubic time for 5,000 fields of one name. It now uses a set.

@@ -13,17 +13,15 @@ namespace reprise::cli {
 namespace {
 
 /// A field's name is any text and need not be unique, but an array's name is a file name. A derived name is never
-/// that of another of `fields`.
-std::string choose_array_name(const SavedField& field, std::span<const SavedField> fields,
+/// one of `field_names`.
+std::string choose_array_name(const SavedField& field, const std::set<std::string>& field_names,
                               std::set<std::string>& used_names) {
   std::string stem = field.name.empty() || field.name.size() > 200 ? fmt::format("field_{}", field.slot) : field.name;
   std::ranges::replace_if(
       stem, [](unsigned char character) { return character == '/' || character == '\\' || character < ' '; }, '_');
   if (stem[0] == '.') stem[0] = '_';
   std::string name = stem;
-  const auto is_reserved = [&] {
-    return name != field.name && std::ranges::count(fields, name, &SavedField::name) != 0;
-  };
+  const auto is_reserved = [&] { return name != field.name && field_names.contains(name); };
   for (int suffix = 2; is_reserved() || !used_names.insert(name).second; ++suffix)
     name = fmt::format("{}_{}", stem, suffix);
   return name;
@@ -75,9 +73,12 @@ void export_checkpoint(const std::string& run_directory, const std::string& name
   store.attributes = {{"checkpoint", checkpoint.get_name()},
                       {"task_count", static_cast<std::int64_t>(checkpoint.get_task_count())},
                       {"may_be_inside_step", std::int64_t{checkpoint.is_requested() ? 0 : 1}}};
+  std::set<std::string> field_names;
+  for (const SavedField& field : fields) field_names.insert(field.name);
   std::set<std::string> names;
   for (const SavedField& field : fields) {
-    store.arrays.push_back(zarr::describe_array(choose_array_name(field, fields, names), field.type, get_shape(field)));
+    store.arrays.push_back(
+        zarr::describe_array(choose_array_name(field, field_names, names), field.type, get_shape(field)));
   }
   std::map<std::size_t, GhostLayout> layouts;
   zarr::write_store(path, store, [&](std::size_t index, ElementRange elements) {

@@ -452,7 +452,11 @@ void ViewEditor::restore_copy_times() {
       paths_by_time.emplace(read_attributes(change.location).modification_time, path);
   }
   std::int64_t max_time = INT64_MAX;
+  std::int64_t next_max_time = INT64_MAX;
+  std::int64_t previous_copy_time = INT64_MAX;
   for (const auto& [copy_time, path] : paths_by_time) {
+    // The order of the copies within one tick of the clock is unknown, so they do not limit each other.
+    if (std::exchange(previous_copy_time, copy_time) != copy_time) max_time = next_max_time;
     const std::string& location = view_.changes.at(path).location;
     const FileAttributes real = read_attributes(path);
     if (real.modification_time == copy_time) continue;  // The program has set that time, or has not changed the file.
@@ -462,7 +466,7 @@ void ViewEditor::restore_copy_times() {
       time = real.modification_time;
     if (time == copy_time) continue;
     set_modification_time(location, time);
-    max_time = time - time_step_nanoseconds;
+    next_max_time = std::min(next_max_time, time - time_step_nanoseconds);
   }
 }
 
