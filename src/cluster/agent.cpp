@@ -12,6 +12,9 @@
 namespace reprise::cluster {
 namespace {
 
+/// The other nodes restore the checkpoint and rebuild its copies meanwhile. Slurm kills a process 30 s after SIGTERM.
+constexpr Duration last_copy_service_time = std::chrono::seconds(20);
+
 /// The state of an agent that is in an epoch.
 struct Membership {
   Membership(Node& node, const EpochStart& start, std::optional<std::uint32_t> rank) : member(node, start, rank) {
@@ -44,6 +47,12 @@ class Agent {
     node_.peers.linger();
     const auto* shutdown = std::get_if<Shutdown>(&state_);
     return shutdown != nullptr ? shutdown->get_outcome() : Outcome{0, stopped_exit_status, true, exit_message_, {}, {}};
+  }
+
+  /// Call after run(). Returns null unless the run continues without this node, and may need its copies.
+  std::unique_ptr<StorageServer> take_needed_storage_server() {
+    const bool is_needed = may_hold_last_copies_ && !std::holds_alternative<Shutdown>(state_) && exit_message_.empty();
+    return is_needed ? std::move(node_.storage_server) : nullptr;
   }
 
  private:
@@ -169,9 +178,12 @@ class Agent {
   /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.
   void check_termination() {
     const Membership* membership = find_membership();
-    if (!node_.host.is_termination_requested() || std::holds_alternative<Shutdown>(state_) ||
-        (membership != nullptr && membership->member.get_state().is_stopping))
-      return;
+    if (!node_.host.is_termination_requested() || std::holds_alternative<Shutdown>(state_)) return;
+    if (membership != nullptr) {
+      const EpochState& state = membership->member.get_state();
+      may_hold_last_copies_ = !state.is_stopping && (may_hold_last_copies_ || state.are_copies_leaving);
+      if (state.is_stopping) return;
+    }
     const bool is_recovering = membership == nullptr && node_.is_current;
     if (++termination_tick_count_ > (is_recovering ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
   }
@@ -283,13 +295,19 @@ class Agent {
   std::string state_error_;
   std::string exit_message_;
   std::uint32_t termination_tick_count_ = 0;
+  bool may_hold_last_copies_ = false;  ///< See EpochState::are_copies_leaving.
   bool is_done_ = false;
 };
 
 }  // namespace
 
 Outcome run_agent(Platform& platform, const AgentConfig& config, Host& host) {
-  return Agent(platform, config, host).run();
+  auto agent = std::make_unique<Agent>(platform, config, host);
+  Outcome outcome = agent->run();
+  const std::unique_ptr<StorageServer> storage_server = agent->take_needed_storage_server();
+  agent.reset();
+  if (storage_server) platform.get_clock().sleep_for(last_copy_service_time);
+  return outcome;
 }
 
 }  // namespace reprise::cluster

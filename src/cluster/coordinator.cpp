@@ -175,6 +175,15 @@ void Coordinator::check_end(const SubtreeState& total) {
   if (!outcome && state_.is_stopping && !progress.is_all_exited && (!progress.has_runtime || is_recovering_)) {
     outcome = create_stop_outcome(state_);
   }
+  if (!outcome && progress.is_all_exited && !progress.has_runtime && state_.checkpoint) {
+    outcome = Outcome{
+        state_.epoch,
+        1,
+        false,
+        "the command has ended without creating the Runtime that saved the checkpoint; pass --resume to continue",
+        {},
+        {}};
+  }
   if (!outcome && progress.is_all_exited) {
     outcome = progress.has_stopped ? create_stop_outcome(state_) : Outcome{state_.epoch, 0, false, "", {}, {}};
     if (!progress.has_stopped) output_.finish();
@@ -195,17 +204,24 @@ void Coordinator::check_end(const SubtreeState& total) {
   outcome_ = std::move(outcome);
 }
 
+std::size_t Coordinator::count_terminating_spares() const {
+  std::size_t count = 0;
+  for (const auto& [id, child] : member_.get_children())
+    count += child.is_spare ? child.subtree.progress.terminating_count : 0;
+  return count;
+}
+
+// Spares hold copies of a checkpoint only if the active nodes are too few for them.
+bool Coordinator::may_lose_copies(std::size_t terminating_count) const {
+  return node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
+}
+
 // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure if the others can recover.
 bool Coordinator::is_stop_requested(std::size_t terminating_active_count) const {
   const std::size_t active_count = member_.get_active_nodes().size();
-  std::size_t terminating_count = terminating_active_count;
-  for (const auto& [id, child] : member_.get_children())
-    terminating_count += child.is_spare ? child.subtree.progress.terminating_count : 0;
+  const std::size_t terminating_count = terminating_active_count + count_terminating_spares();
   const std::size_t remaining_count = active_count + state_.spares.size() - terminating_count;
-  // Spares hold copies of a checkpoint only if the active nodes are too few for them.
-  const bool may_lose_copies =
-      node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
-  const bool can_others_recover = node_.config.is_quorum(remaining_count, false) && !may_lose_copies;
+  const bool can_others_recover = node_.config.is_quorum(remaining_count, false) && !may_lose_copies(terminating_count);
   return terminating_count > remaining_count || (2 * terminating_active_count > active_count && !can_others_recover);
 }
 
@@ -228,6 +244,12 @@ void Coordinator::process_events() {
     node_.log("received SIGTERM; stopping after a final checkpoint");
     EpochState state = state_;
     state.is_stopping = true;
+    member_.apply_state(std::move(state));
+  }
+  if (!state_.is_stopping && !state_.are_copies_leaving && !node_.config.has_launcher &&
+      may_lose_copies(progress.terminating_count + count_terminating_spares())) {
+    EpochState state = state_;
+    state.are_copies_leaving = true;
     member_.apply_state(std::move(state));
   }
   if (std::exchange(storage_progress_, progress.storage_progress) != progress.storage_progress)

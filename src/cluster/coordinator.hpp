@@ -36,6 +36,8 @@ class Coordinator final : public RootObserver {
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over();
+  [[nodiscard]] std::size_t count_terminating_spares() const;
+  [[nodiscard]] bool may_lose_copies(std::size_t terminating_count) const;
   [[nodiscard]] bool is_stop_requested(std::size_t terminating_active_count) const;
   void check_end(const SubtreeState& total);
 

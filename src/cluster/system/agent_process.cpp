@@ -92,7 +92,7 @@ class SystemHost final : public Host {
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
     return start_system_program(std::move(options), pinned_config, Path(config_.agent.directory) / "program.log",
-                                std::make_unique<ProgramFiles>(config_.agent, config, writer_notes_),
+                                std::make_unique<ProgramFiles>(config_.agent, pinned_config, writer_notes_),
                                 [this] { wake_agent(); });
   }
 

@@ -57,7 +57,8 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           config.history_id,
           list_direct_paths(),
           agent.is_local ? nullptr : &writer_notes,
-          !agent.is_local && agent.output_location == OutputLocation::local};
+          !agent.is_local && agent.output_location == OutputLocation::local,
+          config.pin_directory};
 }
 
 }  // namespace

@@ -722,7 +722,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::change_attributes:
       return calls_.change_attributes(path, flags, request.value, access);
     case Operation::locate:
-      return calls_.locate_file(path, flags == X_OK, access);
+      return flags == X_OK ? locate_executable(path, access) : calls_.locate_file(path, false, access);
     case Operation::canonicalize:
       return calls_.canonicalize_path(path, access);
     case Operation::list_directory:
@@ -748,6 +748,18 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     default:
       throw_errno(ENOSYS);
   }
+}
+
+FileReply FileServer::locate_executable(const std::string& path, const Access& access) try {
+  return calls_.locate_file(path, true, access);
+} catch (const std::system_error& error) {
+  // The user may delete the program during the run, and its script starts it again in a recovery.
+  std::error_code ignored;
+  const std::string copy = view_.options.pin_directory + std::filesystem::weakly_canonical(path, ignored).native();
+  if (error.code().value() != ENOENT || view_.options.pin_directory.empty() ||
+      !std::filesystem::is_regular_file(copy, ignored))
+    throw;
+  return {.text = copy};
 }
 
 FileReply FileServer::start_execution(const Request& request) try {

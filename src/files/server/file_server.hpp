@@ -87,6 +87,7 @@ class FileServer {
   std::uint64_t prepare_write(const std::string& location, std::uint64_t offset, std::uint64_t size,
                               const Access& access);
   FileReply handle_output_request(const Request& request);
+  FileReply locate_executable(const std::string& path, const Access& access);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.
   void update_position(Caller& caller);

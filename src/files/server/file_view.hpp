@@ -24,6 +24,7 @@ struct ViewOptions {
   std::vector<std::string> direct_paths{};
   WriterNotes* writer_notes = nullptr;  ///< Null if all nodes are on one machine.
   bool are_outputs_local = false;  ///< An output stays on the machine of its task, which may not be that of rank 0.
+  std::string pin_directory{};     ///< Has a copy of the program's executable under its absolute path.
 };
 
 class ContainerMounts;
