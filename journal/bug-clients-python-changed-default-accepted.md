@@ -16,3 +16,5 @@
   defaults-loop-jump-accepts-changed-default
 - Remainder: Not compared are other objects, variables that the decorator assigns, variants after the 32nd, functions that skipped
   iterations define, and global variables, as in the other languages.
+- Regression, found by a model tester of the part `times`: A jump took an unused variant of a factory for the changed form of one that
+  the loop creates. A jump no longer compares functions that another function defines. Case: times-unused-variant-refuses-resume.

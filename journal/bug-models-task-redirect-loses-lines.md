@@ -10,3 +10,8 @@
 - Remainder: A task that assigns to `sys.stdout`, or replaces descriptor 1, still changes a global variable of the process.
 - Rejected: A subclass for the module `sys` would see assignments, but importlib creates every module with `type(sys)`. Pausing `main`
   would deadlock while it waits for the task's output file.
+- Regression, found by a model tester of the part `times`: A saved `sys.stdout` followed a nested redirection. Each level of nesting now has
+  its own router. Case: times-saved-stream-follows-inner-redirect. A stream that a task saves and uses after its `with` block still
+  does not reach that target.
+- Open, from the same tester: A redirection of `main` replaces the router, and takes the lines of a task that redirects at that time, as on
+  3920f81. times-main-redirect-takes-task-lines is expected to fail. No fix was attempted.

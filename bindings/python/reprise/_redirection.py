@@ -3,6 +3,7 @@
 import contextlib
 import sys
 import threading
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -14,7 +15,7 @@ MAX_ROUTER_COUNT = 64
 class ThreadState(threading.local):
     def __init__(self) -> None:
         self.redirections: list[tuple[object, "StreamRouter"]] = []
-        self.call_depths: dict[str, int] = {}  # By stream name, the unfinished calls of routers.
+        self.max_levels: dict[str, int] = {}  # By stream name, the limit for a use inside a target's method.
 
 
 thread_state = ThreadState()
@@ -26,10 +27,22 @@ routers: dict[tuple[str, int], "StreamRouter"] = {}
 class StreamRouter:
     """Replaces sys.stdout or sys.stderr while some task redirects it, and passes each use to its thread's stream."""
 
-    def __init__(self, stream_name: str, program_stream: Any) -> None:
+    def __init__(self, stream_name: str, program_stream: Any, outer_router: "StreamRouter | None" = None) -> None:
         self._stream_name = stream_name
         self._program_stream = program_stream
-        self._targets: list[tuple[int, Any]] = []  # With the id of the thread that has redirected to each.
+        # With the id of the thread that has redirected to each.
+        self._targets: list[tuple[int, Any]] = outer_router._targets if outer_router else []
+        # One for each level of nesting, so that a saved sys.stdout ignores the redirections inside its own.
+        self._level_routers: list[StreamRouter] = outer_router._level_routers if outer_router else []
+        self._level_routers.append(self)
+        self._level = len(self._level_routers)
+
+    def _select_stream(self) -> Any:
+        """Returns what sys.stdout must be for the present targets."""
+        level = max(Counter(owner_id for owner_id, _ in self._targets).values(), default=0)
+        if level > len(self._level_routers):
+            StreamRouter(self._stream_name, self._program_stream, self)
+        return self._level_routers[level - 1] if level else self._program_stream
 
     def _list_streams(self) -> list[Any]:
         targets = list(self._targets)
@@ -41,12 +54,13 @@ class StreamRouter:
     def _use_stream(self, function: Callable[[Any], Any]) -> Any:
         """A target may wrap the previous sys.stdout, which is this object. So a nested use gets the previous stream."""
         streams = self._list_streams()
-        depth = thread_state.call_depths.get(self._stream_name, 0)
-        thread_state.call_depths[self._stream_name] = depth + 1
+        max_level = thread_state.max_levels.get(self._stream_name, sys.maxsize)
+        level = min(len(streams) - 1, self._level, max_level)
+        thread_state.max_levels[self._stream_name] = max(0, level - 1)
         try:
-            return function(streams[max(0, len(streams) - 1 - depth)])
+            return function(streams[level])
         finally:
-            thread_state.call_depths[self._stream_name] = depth
+            thread_state.max_levels[self._stream_name] = max_level
 
     def __getattr__(self, name: str) -> Any:
         if name not in ("write", "writelines", "flush"):
@@ -66,7 +80,7 @@ def add_target(stream_name: str, target: Any) -> StreamRouter:
             if len(routers) > MAX_ROUTER_COUNT:
                 del routers[next(iter(routers))]
         router._targets.append((threading.get_ident(), target))
-        setattr(sys, stream_name, router)
+        setattr(sys, stream_name, router._select_stream())
         return router
 
 
@@ -74,8 +88,9 @@ def remove_target(router: StreamRouter) -> None:
     with router_lock:
         thread_id = threading.get_ident()
         del router._targets[max(index for index, entry in enumerate(router._targets) if entry[0] == thread_id)]
-        if not router._targets and getattr(sys, router._stream_name) is router:
-            setattr(sys, router._stream_name, router._program_stream)
+        stream = getattr(sys, router._stream_name)
+        if any(stream is level_router for level_router in router._level_routers):
+            setattr(sys, router._stream_name, router._select_stream())
 
 
 def isolate_redirections() -> None:

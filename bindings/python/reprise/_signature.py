@@ -112,6 +112,8 @@ def check_skipped_bound_values() -> None:
         return [candidate for candidate in gc.get_objects() if type(candidate) is FunctionType]
 
     def list_values(task_name: str) -> list[bytes]:
+        if "<locals>" in task_name:  # The skipped iterations may have called its enclosing function.
+            return []
         functions = [function for function in list_functions() if get_task_name(function) == task_name]
         wrapped = [getattr(function, "__wrapped__", None) for function in functions]
         return list(filter(None, (encode_bound_values(function) for function in functions if function not in wrapped)))
