@@ -13,5 +13,6 @@
 - Regression, found by a model tester of the part `times`: A saved `sys.stdout` followed a nested redirection. Each level of nesting now has
   its own router. Case: times-saved-stream-follows-inner-redirect. A stream that a task saves and uses after its `with` block still
   does not reach that target.
-- Open, from the same tester: A redirection of `main` replaces the router, and takes the lines of a task that redirects at that time, as on
-  3920f81. times-main-redirect-takes-task-lines is expected to fail. No fix was attempted.
+- From the same tester, and on 3920f81 too: A redirection of `main` replaced the router, and took the lines of a task that redirected at that
+  time. So did its end. The tasks' targets now belong to the stream's name, and `main` changes only the stream behind the router.
+  Case: times-main-redirect-takes-task-lines.

@@ -62,3 +62,20 @@ class RedirectionTest(unittest.TestCase):
 
     def test_a_thread_of_a_task_follows_its_redirection(self):
         self.assertTrue(self.runtime.wait(self.runtime.launch(capture_pool_line)))
+
+    def test_the_program_enters_and_leaves_redirections_while_tasks_redirect(self):
+        runtime = self.runtime
+        tiles = runtime.create_partition(8, 8)
+        field = runtime.create_field("field", tiles)
+        with redirect_stdout(io.StringIO()) as lines:
+            for _ in range(5):
+                results = runtime.launch_index(capture_lines, 8, field[tiles])
+                runtime.flush_launches()
+                for _ in range(10):
+                    with redirect_stdout(UpperCaseStream(sys.stdout)):
+                        sleep(0.001)
+                        print("inner")
+                    print("outer")
+                self.assertTrue(runtime.wait(runtime.gather(results)).all())
+            self.assertIs(sys.stdout, lines)
+        self.assertEqual(lines.getvalue().split(), ["INNER", "outer"] * 50)
