@@ -247,9 +247,17 @@ int run_task_command(std::string_view command) {
 template <class Integer>
 void execute_command_line(ExecuteCommandLine<Integer>* execute, std::string_view command, const Integer* should_wait,
                           Integer* exit_status, Integer* command_status, std::span<char> message) {
-  if (can_wait_for_tasks() || (should_wait != nullptr && *should_wait == 0))
+  if (can_wait_for_tasks())
     return execute(command.data(), should_wait, exit_status, command_status, message.data(), command.size(),
                    message.size());
+  if (should_wait != nullptr && *should_wait == 0) {
+    // The shell starts it in the background. With `:`, an empty command is valid too.
+    const bool has_started = run_task_command(fmt::format("(:; {}\n) &", command)) != -1;
+    if (command_status != nullptr) *command_status = has_started ? 0 : 2;
+    if (command_status == nullptr && !has_started)
+      get_library().report_error("EXECUTE_COMMAND_LINE: cannot start a child process");
+    return;
+  }
   const int status = run_task_command(command);
   const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : status;
   const bool is_invalid = exit_code == 126 || exit_code == 127;

@@ -11,7 +11,10 @@ contains
     call get_command_argument(1, mode)
     print '(a)', 'warning: thin layer'
     if (mode == 'command') call execute_command_line('true')
-    if (mode == 'no-wait') call execute_command_line('true', wait=.false.)
+    if (mode == 'no-wait') then
+      call execute_command_line('until [ -e start ]; do sleep 0.01; done; touch end # comment', wait=.false.)
+      call execute_command_line('touch start; until [ -e end ]; do sleep 0.01; done')
+    end if
   end subroutine
 end module
 
