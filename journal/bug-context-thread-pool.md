@@ -15,4 +15,4 @@ after a change of the working directory, and for `getenv` of a changed variable.
 **Rejected.** Giving the thread the view of a running task is wrong whenever it works for `main`. Restarting without the wait would make every
 program with a background thread synchronous.
 
-**Not covered.** The umask of such a thread, the environment of its child processes, and a pool of processes.
+**Not covered.** The umask of such a thread.

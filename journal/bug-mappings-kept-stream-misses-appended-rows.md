@@ -22,12 +22,3 @@ children cause a restart if those children read a file that differs between thei
 
 **Not covered.** A kept descriptor of a file that `main` has removed and still writes; wide-character input; `posix_spawn` with an inherited kept
 descriptor. A task sees the present group and extended attributes, and none of the latter through a descriptor or after a later `chmod`.
-
-## Open
-
-| Case | Why |
-| --- | --- |
-| find-inum-finds-nothing | `d_ino` is a hash: see bug-specs-c-library-details.md. A 0 would make `find` call `stat`, but `glob` and shells skip such entries |
-| main-pool-child-shows-later-file | The child of a pool's thread cannot be told from any other child of `main` |
-| wait-deadlocks-in-h5py | A stall detector in every `wait` would reduce each program whose tasks wait a second for a pool to one worker |
-| fifo-late-outside-reader-hangs | The server sees no `close`, so a FIFO that has had a reader inside the run counts as having one |

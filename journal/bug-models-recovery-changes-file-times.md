@@ -15,3 +15,8 @@ a file that the failed epoch has changed after the checkpoint. Recording all tim
 
 **A mistake of the first fix** (times-recovery-reverses-file-times; a model tester of the part `times`). Copies from one tick of the clock were each made
 older than the previous path, which reversed their order. They no longer limit each other.
+
+**A second mistake** (times-recovery-backdates-earlier-files; the same tester). The failed epoch had backdated a file after the checkpoint. That
+time counted as the one of its write, so all earlier files became older still. A time before the start of the run now counts only if it equals
+the status change time. An equal file keeps its time unless that follows the status change of a later file. Trusting only times that equal the
+status change was rejected: a rename, a `chmod` and an earlier recovery all separate the two.

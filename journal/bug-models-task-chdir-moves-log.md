@@ -8,12 +8,17 @@ model that fixed it.
 **Cause.** The working directory belongs to the process. With one worker, the task still returned to the directory of its launch, which `main`
 might have left.
 
-**Fix.** Before a task's first `chdir` takes effect, the run restarts with one worker. If `main` has changed its directory since the launch,
-launches become synchronous too. A child process of a task may change its directory freely.
+**Fix.** With several workers, a task's `chdir` only sets the directory from which the server resolves that task's paths. Its child processes
+enter the real directory before they execute a program. If the task ends there, the process follows, as in a sequential run. If `main` has
+changed its directory since the launch, launches then become synchronous.
 
-**Cost.** A recovery, and the parallelism within a node.
+**Failed attempt** (times-task-chdir-repeats-mkdir, found by a model tester of the part `times`; layer-concurrent-tasks-enter-directories). The
+first fix restarted the run with one worker at a task's first `chdir`. The repeated task failed in `mkdir`, since its scratch directory had stayed.
+That restart remains for `fts_open`, and for a relative path in a thread that may work for such a task or for other code.
 
-**Rejected.** `unshare(CLONE_FS)` on each worker: the default seccomp profile of containers refuses it, and the issuing thread runs tasks too. A
-directory that only the server knows would not reach a child's direct calls.
+**Cost.** One more request for each `chdir` of a task.
 
-**Not covered.** A task's `umask` still applies to the whole process.
+**Rejected.** `unshare(CLONE_FS)` on each worker: the default seccomp profile of containers refuses it, and the issuing thread runs tasks too.
+
+**Not covered.** A task's `umask` still applies to the whole process. Its direct system calls and socket addresses start in the
+directory of the process.

@@ -6,9 +6,11 @@
 #include <unistd.h>
 #include <algorithm>
 
+#include <filesystem>
 #include <fstream>
 #include <list>
 #include <mutex>
+#include <set>
 
 #include "execution/invocation.hpp"
 
@@ -61,21 +63,33 @@ T load_atomically(T& variable) {
   return std::atomic_ref(variable).load(std::memory_order_acquire);
 }
 
+struct FutexCall {
+  unsigned long operation = 0;
+  unsigned long value = 0;
+  unsigned long timeout_address = 0;
+};
+
+std::optional<FutexCall> read_futex_call(pid_t thread_id) {
+  long system_call = -1;
+  unsigned long address = 0;
+  FutexCall call;
+  std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> system_call >> std::hex >> address >>
+      call.operation >> call.value >> call.timeout_address;
+  return system_call == SYS_futex ? std::optional(call) : std::nullopt;
+}
+
 /// Whether the thread waits in a futex, other than for the end of a thread that does not.
 bool is_waiting_for_lock(pid_t thread_id) {
   // pthread_join() waits, with this operation, while a word holds the other thread's id.
   constexpr unsigned long join_operation = FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME;
   constexpr int max_join_depth = 8;
   for (int depth = 0; depth < max_join_depth; ++depth) {
-    long system_call = -1;
-    unsigned long address = 0;
-    unsigned long operation = 0;
-    unsigned long value = 0;
-    std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> system_call >> std::hex >> address >>
-        operation >> value;
-    if (system_call != SYS_futex) return false;
-    if (operation != join_operation || access(("/proc/self/task/" + std::to_string(value)).c_str(), F_OK) != 0) break;
-    thread_id = static_cast<pid_t>(value);
+    const std::optional<FutexCall> call = read_futex_call(thread_id);
+    if (!call) return false;
+    if (call->operation != join_operation ||
+        access(("/proc/self/task/" + std::to_string(call->value)).c_str(), F_OK) != 0)
+      break;
+    thread_id = static_cast<pid_t>(call->value);
   }
   return true;
 }
@@ -137,6 +151,26 @@ std::vector<BlockedTask> list_blocked_tasks() {
                      std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)});
   }
   return tasks;
+}
+
+std::optional<std::string> sample_blocked_threads() {
+  std::set<pid_t> idle_ids;
+  for (const std::scoped_lock lock(get_registry().mutex); const WatchedThread& thread : get_registry().threads) {
+    if (load_atomically(thread.task->type) == nullptr) idle_ids.insert(thread.id);
+  }
+  std::string sample;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end; entry.increment(error)) {
+    const pid_t id = std::stoi(entry->path().filename());
+    if (idle_ids.contains(id)) continue;
+    const std::optional<FutexCall> call = read_futex_call(id);
+    if (!call || call->timeout_address != 0 || (call->operation & FUTEX_PRIVATE_FLAG) == 0) return std::nullopt;
+    std::ifstream status(entry->path() / "status");
+    for (std::string line; std::getline(status, line);) {
+      if (line.starts_with("voluntary_ctxt_switches")) sample += line;
+    }
+  }
+  return sample;
 }
 
 bool is_any_task_running() {

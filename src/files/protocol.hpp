@@ -107,7 +107,11 @@ enum class Operation : std::uint8_t {
   /// A thread that may work for a task reads the environment variable that the path names, and that the program has
   /// changed at the position `value`.
   check_variable,
+  /// Such a thread starts a process or writes to one. `value` is the position of the last change of a variable.
+  check_child_process,
   prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
+  /// A task enters `directories[0]`, and the path is ".". Unless the reply is direct, only that task moves.
+  enter_task_directory,
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
@@ -154,7 +158,7 @@ enum class Operation : std::uint8_t {
   report_position,  ///< Another thread is about to use the caller's position.
   report_published_outputs,
   report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
-  report_stalled_launch,  ///< The same, but the issuing thread is in a synchronous launch.
+  report_stalled_launch,  ///< The same, but the issuing thread waits for tasks.
   expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
   start_execution,
   take_new_records,
@@ -206,7 +210,8 @@ enum class Outcome : std::uint8_t {
   retry,     ///< The caller waits for output files or for rank 0, and asks again.
   /// The caller is another thread of the program. It may be working for a task before the position `value`, which
   /// would need another reply. So it waits for those that are running, and asks again.
-  ambiguous
+  ambiguous,
+  moved  ///< A task has ended in the directory that the text names. The process enters that, and the caller asks again.
 };
 
 /// A file that the program has opened before, and whose new copy is the reply's descriptor. Otherwise zeros.
@@ -287,6 +292,8 @@ struct RuntimeHooks {
   /// Waits for the tasks before `end_position` that are running now. Returns false if one may be waiting for the
   /// caller.
   bool (*wait_for_running_tasks)(std::uint64_t end_position);
+  /// Each thread that the runtime starts calls this first.
+  void (*register_runtime_thread)();
 };
 
 /// The library exports one of these as `interface_symbol`.

@@ -34,7 +34,7 @@ std::string declare_output(std::string_view path, std::uint64_t point_count, boo
 void report_published_outputs();
 /// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.
 void report_stalled_task(const std::string& task);
-/// The same while the issuing thread is in a synchronous launch.
+/// The same while the issuing thread waits for tasks.
 void report_stalled_launch(const std::string& task);
 
 /// For any thread. See note_local_output().

@@ -93,7 +93,8 @@ files::Caller describe_thread(const void* thread) {
 
 bool wait_for_running_tasks(std::uint64_t end_position) {
   using namespace std::chrono_literals;
-  const RuntimeScope scope;
+  const InterpreterLockRelease release;
+  const RuntimeScope scope(RuntimeScope::other_thread);
   std::vector<std::uint64_t> awaited = list_task_positions();
   for (const auto start_time = std::chrono::steady_clock::now();;) {
     const std::vector<std::uint64_t> running = list_task_positions();
@@ -109,9 +110,10 @@ bool wait_for_running_tasks(std::uint64_t end_position) {
 }
 
 constexpr files::RuntimeHooks hooks{
-    describe_caller, [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
-    is_in_task,      get_thread,
-    describe_thread, wait_for_running_tasks};
+    describe_caller,     [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
+    is_in_task,          get_thread,
+    describe_thread,     wait_for_running_tasks,
+    register_task_thread};
 
 }  // namespace
 

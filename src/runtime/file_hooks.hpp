@@ -12,6 +12,10 @@ class Frontend;
 class RuntimeScope {
  public:
   RuntimeScope() { issuing_thread.store(&++depth, std::memory_order_relaxed); }
+  /// For a thread that does not become the issuing one.
+  static constexpr struct OtherThread {
+  } other_thread{};
+  explicit RuntimeScope(OtherThread /*tag*/) { ++depth; }
   RuntimeScope(const RuntimeScope&) = delete;
   ~RuntimeScope() { --depth; }
 

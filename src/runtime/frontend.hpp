@@ -31,7 +31,11 @@ class Frontend : public Stream {
     const InterpreterLockRelease release;
     const RuntimeScope scope;
     try {
-      const absl::Cleanup cleanup = [this] { publish_positions(); };
+      is_in_backend.store(true, std::memory_order_relaxed);
+      const absl::Cleanup cleanup = [this] {
+        is_in_backend.store(false, std::memory_order_relaxed);
+        publish_positions();
+      };
       return function(*backend_);
     } catch (const std::exception& exception) {
       fail(exception.what());
@@ -51,6 +55,7 @@ class Frontend : public Stream {
   bool has_loaded_store = false;  ///< Since the last save_fields.
   /// Like IssueState::next_position. This node's tasks before it have finished.
   static inline std::atomic<std::uint64_t> finished_position = 0;
+  static inline std::atomic<bool> is_in_backend = false;  ///< The issuing thread is in call_backend().
 
  private:
   [[noreturn]] void throw_unusable() const;

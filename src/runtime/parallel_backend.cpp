@@ -282,6 +282,7 @@ class ParallelBackend final : public Backend {
       stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
     } else {
       stream_.pause_program_timer();
+      update_stall_detector();
       const bool is_awaited = stream_.context.options.are_outputs_synchronous && occurrence.fragment->ends_with_output;
       lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
         epoch.release_fragment(occurrence);
@@ -292,22 +293,28 @@ class ParallelBackend final : public Backend {
     if (stream_.registry.should_collect()) free_retired_keys();
   }
 
-  [[gnu::noinline]] void wait_for_tasks(EpochRuntime& epoch) {
-    // The program may hold a recursive lock, as that of h5py, which only tasks on this thread can take.
-    if (stream_.context.options.worker_count == 1) {
+  /// The program may wait under a recursive lock, as that of h5py, which only tasks on its thread can take.
+  void update_stall_detector() {
+    const RuntimeOptions& options = stream_.context.options;
+    const auto extent =
+        options.are_launches_synchronous ? StallDetector::Extent::all_tasks : StallDetector::Extent::process;
+    if (options.worker_count == 1) {
       stall_detector_.reset();
-    } else if (!stall_detector_) {
-      stall_detector_.emplace(files::report_stalled_launch, true);
+    } else if ((!stall_detector_ || stall_extent_ != extent) && files::has_server()) {
+      stall_detector_.emplace(files::report_stalled_launch, stall_extent_ = extent);
     }
+  }
+
+  [[gnu::noinline]] static void wait_for_tasks(EpochRuntime& epoch) {
     epoch.block_until([&] { return epoch.get_executor().is_drained(); });
     epoch.get_executor().send_ready_messages();
   }
 
   /// Blocks on every node until node 0 has published the output of the launch that was just released.
   [[gnu::noinline]] void wait_for_publication(EpochRuntime& epoch) const {
-    std::optional<StallDetector> detector;  // See wait_for_tasks().
+    std::optional<StallDetector> detector;  // See update_stall_detector().
     if (stream_.context.options.worker_count > 1 && files::has_server())
-      detector.emplace(files::report_stalled_launch, true);
+      detector.emplace(files::report_stalled_launch, StallDetector::Extent::all_tasks);
     epoch.block_until([&] { return epoch.get_engine().are_outputs_published(); });
     epoch.run_collective({.purpose = Collectives::Purpose::output, .ordinal = 1});
     files::report_published_outputs();
@@ -343,6 +350,7 @@ class ParallelBackend final : public Backend {
   Tracer& tracer_ = lifecycle_.get_tracer();
   Resumer& resumer_ = lifecycle_.get_resumer();
   std::optional<StallDetector> stall_detector_;
+  StallDetector::Extent stall_extent_{};
 };
 
 }  // namespace

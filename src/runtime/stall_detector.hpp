@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <thread>
@@ -9,9 +10,11 @@ namespace reprise {
 /// While it exists, a thread watches for a task of this process that waits for a lock and makes no progress.
 class StallDetector {
  public:
-  /// That thread calls `handle_stall` at most once, with the description of the task. With `must_all_tasks_wait`, it
-  /// does so only if all other running tasks wait for a lock too.
-  explicit StallDetector(std::function<void(const std::string& task)> handle_stall, bool must_all_tasks_wait = false);
+  /// What must be waiting. With `process`, no code of the program is left that could release the lock.
+  enum class Extent : std::uint8_t { any_task, all_tasks, process };
+
+  /// That thread calls `handle_stall` at most once, with the description of the task.
+  explicit StallDetector(std::function<void(const std::string& task)> handle_stall, Extent extent = Extent::any_task);
 
  private:
   std::jthread thread_;

@@ -22,7 +22,8 @@ struct EarlierVariable {
 };
 
 EarlierVariable* newest_variable = nullptr;
-std::atomic<bool> has_kept_variables;
+std::atomic<std::uint64_t> last_variable_position;  ///< The highest EarlierVariable::end_position so far.
+std::atomic<bool> has_task_directories;
 pthread_mutex_t variable_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 void lock_variables() { pthread_mutex_lock(&variable_mutex); }
@@ -52,7 +53,7 @@ void keep_variable(const char* text, const Caller& caller) {
     *variable = {newest_variable, caller.position, find_assignment(name)};
     std::memcpy(variable->get_name(), name.data(), name.size());
     newest_variable = variable;
-    has_kept_variables = true;
+    last_variable_position = caller.position;
   }
   EarlierVariable** link = &newest_variable;
   while (*link != nullptr && (*link)->end_position > caller.oldest_task_position) link = &(*link)->older;
@@ -90,7 +91,7 @@ void read_launch_variables(const Read& read, const Visit& visit) {
 
 /// A thread that runs no task itself may work for any. Returns when all of those would get the same value of `name`.
 void check_variable(const char* name) {
-  if (!has_kept_variables) return;
+  if (last_variable_position == 0) return;
   const Caller caller = describe_caller();
   const bool is_shared = caller.running_positions.first < caller.running_positions.last;
   if (!is_shared && caller.seen_position == 0) return;
@@ -139,6 +140,22 @@ void reprise::files::prepare_context_change(ContextPart part) {
     const ServerCall reply(Operation::prepare_context_change, {AT_FDCWD, "."}, static_cast<int>(part));
 }
 
+std::optional<int> reprise::files::enter_task_directory(int directory) {
+  if (directory < 0) return std::nullopt;
+  const ServerCall reply(Operation::enter_task_directory, {directory, "."});
+  if (reply.is_direct()) return std::nullopt;
+  has_task_directories = true;
+  return reply.get_result();
+}
+
+bool reprise::files::may_have_task_directory() { return has_task_directories && is_in_task(); }
+
+void reprise::files::check_child_process() {
+  const Caller caller = describe_caller();
+  if (caller.seen_position <= caller.oldest_task_position) return;
+  const ServerCall reply(Operation::check_child_process, {AT_FDCWD, "."}, 0, last_variable_position);
+}
+
 extern "C" {
 
 // An allocator may call this while dlsym() allocates, so it does not use the C library's definition.
@@ -179,6 +196,7 @@ mode_t umask(mode_t mask) noexcept {
 }
 
 int fchdir(int descriptor) noexcept {
+  if (const std::optional<int> result = is_in_task() ? enter_task_directory(descriptor) : std::nullopt) return *result;
   prepare_context_change(ContextPart::directory);
   return REPRISE_NEXT(fchdir)(descriptor);
 }

@@ -27,6 +27,9 @@ struct Listing {
   char* records = nullptr;  ///< Null if the C library lists the directory.
   std::size_t size = 0;
   std::size_t offset = 0;
+  /// The server's numbers are hashes. The traversal of gnulib, which opens directories with O_NONBLOCK, takes them for
+  /// those of stat() unless they are 0. Some users of opendir() would skip an entry with that number.
+  bool has_inode_numbers = true;
 };
 
 std::atomic<Listing*> first_listing = nullptr;
@@ -62,6 +65,7 @@ Listing* load_listing(DIR* stream) {
   listing->records = static_cast<char*>(records);
   listing->size = reply.value;
   listing->offset = 0;
+  listing->has_inode_numbers = (syscall(SYS_fcntl, dirfd(stream), F_GETFL) & O_NONBLOCK) == 0;
   return listing;
 }
 
@@ -163,6 +167,7 @@ dirent* readdir(DIR* stream) {
   if (listing->records == nullptr) return REPRISE_NEXT(readdir)(stream);
   auto* entry = reinterpret_cast<dirent*>(listing->records + listing->offset);
   listing->offset += entry->d_reclen;
+  if (!listing->has_inode_numbers) entry->d_ino = 0;
   return entry->d_reclen != 0 ? entry : nullptr;
 }
 REPRISE_ALIAS(readdir64, readdir);
@@ -303,6 +308,14 @@ REPRISE_ALIAS(fts64_open, fts_open);
 int chdir(const char* path) noexcept {
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});
   if (reply.get_result() != 0) return -1;
+  if (is_in_task()) {
+    const auto directory =
+        static_cast<int>(syscall(SYS_openat, AT_FDCWD, reply.get_path(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (directory < 0) return -1;
+    const std::optional<int> result = enter_task_directory(directory);
+    syscall(SYS_close, directory);
+    if (result) return *result;
+  }
   prepare_context_change(ContextPart::directory);
   return REPRISE_NEXT(chdir)(reply.get_path());
 }

@@ -34,7 +34,8 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
 /// Follows the call for a direct `reply`, and marks an input as the server marks those of the view. Returns
 /// `descriptor`.
 int finish_direct_open(const ServerCall& reply, int descriptor, int flags) {
-  if (descriptor >= 0 && reply.value != 0) const ServerCall confirmation(Operation::confirm_fifo_open, {descriptor});
+  if (descriptor >= 0 && reply.value != 0)
+    const ServerCall confirmation(Operation::confirm_fifo_open, {descriptor}, flags);
   if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;
   if (describe_caller().scope != Scope::program) return descriptor;
   syscall(SYS_fcntl, descriptor, F_SETSIG, program_descriptor_signal);

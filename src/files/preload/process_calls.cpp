@@ -12,6 +12,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <tuple>
 
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/libc_symbols.hpp"
@@ -204,6 +205,12 @@ int spawn_program(decltype(&posix_spawn) spawn, bool is_searched, pid_t* pid, co
                        });
 }
 
+/// Precedes the replacement of this process's program.
+void prepare_execution() {
+  renew_inherited_snapshots();
+  if (may_have_task_directory()) std::ignore = chdir(".");
+}
+
 /// Returns `execute(arguments)`. Afterwards, `list` is past the null pointer that ends the arguments.
 template <class Execute>
 int execute_argument_list(const char* first_argument, va_list& list, const Execute& execute) {
@@ -245,7 +252,7 @@ struct ThreadStart {
 void* run_thread(void* memory) {
   const ThreadStart start = *static_cast<ThreadStart*>(memory);
   std::free(memory);
-  thread_origin = start.origin;
+  set_thread_origin(start.origin);
   return start.function(start.argument);
 }
 
@@ -353,16 +360,17 @@ int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t*
 }
 
 int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  renew_inherited_snapshots();
+  prepare_execution();
   return start_program(path, false, arguments, variables, REPRISE_NEXT(execve));
 }
 
 int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  renew_inherited_snapshots();
+  prepare_execution();
   return start_program(path, true, arguments, variables, REPRISE_NEXT(execvpe));
 }
 
 int execveat(int directory, const char* path, char* const arguments[], char* const variables[], int flags) noexcept {
+  prepare_execution();
   const ServerCall absolute(Operation::get_working_directory, {directory, path});
   return start_program(absolute.get_path(), false, arguments, variables, [&](const char* file, auto... lists) {
     return static_cast<int>(syscall(SYS_execveat, directory, file, lists..., flags));

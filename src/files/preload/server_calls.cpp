@@ -185,6 +185,10 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
       request.have_tasks_finished = runtime_hooks.load()->wait_for_running_tasks(reply.value);
       continue;
     }
+    if (reply.outcome == Outcome::moved) {
+      syscall(SYS_chdir, reply.text.data());
+      continue;
+    }
     if (reply.outcome != Outcome::retry) break;
     const int delay_milliseconds = static_cast<int>(std::min<std::uint64_t>(request.waited_milliseconds / 8, 50));
     if (request.caller.can_wait) {
@@ -229,6 +233,11 @@ ThreadOrigin describe_new_thread(bool is_team_member) {
   return {caller.scope, is_team_member || caller.scope == Scope::task ? hooks->get_thread() : nullptr, is_team_member};
 }
 
+void set_thread_origin(const ThreadOrigin& origin) {
+  thread_origin = origin;
+  if (origin.scope == Scope::runtime) runtime_hooks.load()->register_runtime_thread();
+}
+
 bool is_in_task() {
   const RuntimeHooks* hooks = runtime_hooks;
   if (is_task_process || (hooks != nullptr && hooks->is_in_task())) return true;
@@ -245,6 +254,7 @@ const Counters& get_counters() {
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
 void prepare_child_process() {
+  check_child_process();
   end_live_files();
   (is_in_task() ? has_task_children : has_children) = true;
   prepare_inherited_descriptors();
@@ -253,6 +263,7 @@ void prepare_child_process() {
 
 void report_position_to_children() {
   static std::array<std::atomic<std::uint64_t>, 2> reported_positions;  // Of the program and of tasks.
+  check_child_process();
   const Caller caller = describe_caller();
   const std::uint64_t position =
       caller.position != max_position ? std::max(caller.position, caller.running_positions.last) : caller.seen_position;

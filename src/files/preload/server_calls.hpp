@@ -28,6 +28,8 @@ struct ThreadOrigin {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local ThreadOrigin thread_origin;
 /// The origin of a thread that the caller starts.
 ThreadOrigin describe_new_thread(bool is_team_member);
+/// A new thread calls this first.
+void set_thread_origin(const ThreadOrigin& origin);
 /// In the environment of a process that a task has started. Its value is the position of the task and
 /// Caller::running_positions, separated by spaces.
 inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
@@ -50,6 +52,13 @@ void report_position_to_children();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);
+/// Returns the result of the calling task's fchdir(), or nothing if its whole process must enter `directory`.
+std::optional<int> enter_task_directory(int directory);
+/// Whether the caller may be a task with another working directory than its process.
+bool may_have_task_directory();
+/// Precedes the use of a child process. In a thread of the program, it returns once that cannot be working for a task
+/// that needs earlier files or variables than the child's.
+void check_child_process();
 /// Waits for the tasks that the server has told to create a file with the present umask.
 void wait_for_task_creations();
 /// An upper bound of the number of variables in the environment of the calling task's launch.

@@ -33,13 +33,20 @@ struct SpawnActions::Resources {
 };
 
 SpawnActions::SpawnActions(const posix_spawn_file_actions_t* actions) : actions_(actions) {
-  if (actions == nullptr || actions->__used == 0 || !is_intercepting()) return;
-  list_ = static_cast<Action*>(std::calloc(actions->__used, sizeof(Action)));
-  resources_ = static_cast<Resources*>(std::calloc(actions->__used, sizeof(Resources)));
+  const int given_count = actions != nullptr ? actions->__used : 0;
+  const int count = given_count + (may_have_task_directory() ? 1 : 0);
+  if (count == 0 || !is_intercepting()) return;
+  list_ = static_cast<Action*>(std::calloc(count, sizeof(Action)));
+  resources_ = static_cast<Resources*>(std::calloc(count, sizeof(Resources)));
   if (list_ == nullptr || resources_ == nullptr) std::abort();
-  std::copy_n(reinterpret_cast<const Action*>(actions->__actions), actions->__used, list_);
-  std::fill_n(resources_, actions->__used, Resources{nullptr, -1});
-  copy_ = *actions;
+  if (count != given_count) {
+    list_->tag = Action::Tag::chdir;
+    list_->directory_path = ".";
+  }
+  if (given_count != 0)
+    std::copy_n(reinterpret_cast<const Action*>(actions->__actions), given_count, list_ + count - given_count);
+  std::fill_n(resources_, count, Resources{nullptr, -1});
+  copy_.__used = copy_.__allocated = count;
   copy_.__actions = reinterpret_cast<decltype(copy_.__actions)>(list_);
   actions_ = &copy_;
   for (int index = 0; index < copy_.__used && error_ == 0; ++index) {

@@ -30,6 +30,10 @@ class ContentHistory {
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
   /// The unfinished tasks before the result see another content of the program's `file` than one at `last_position`.
   [[nodiscard]] std::uint64_t get_end_position(const FileState& file, std::uint64_t last_position) const;
+  /// The same for any file.
+  [[nodiscard]] std::uint64_t get_last_position() const {
+    return record_order_.empty() ? 0 : records_.at(record_order_.back()).back().end_position;
+  }
   /// Whether bytes of `id` before `end_offset` have been overwritten since the launch at `position`.
   [[nodiscard]] bool has_overwritten(FileId id, std::uint64_t position, std::uint64_t end_offset) const;
   /// Whether reading `size` bytes at `offset` of `id` gives another result than at the launch at `position`. With

@@ -412,7 +412,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     if (view_.role.is_writer() && file.location != file.path && !is_task(access) && fifos_.move_unopened_fifo(file))
       return open_file(path, flags, mode, access);
     FileReply reply = reply_with_fifo(file);
-    reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags) ? 1 : 0;
+    reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags, access.pid) ? 1 : 0;
     return reply;
   }
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
@@ -729,6 +729,7 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   if (is_direct(file)) return reply_directly(file);
   if (!file.exists()) throw_errno(ENOENT);
   if (file.is_directory()) {
+    if (file.source == FileSource::task) return {.text = file.path};
     const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};

@@ -20,6 +20,8 @@ namespace {
 
 constexpr int maintenance_interval_milliseconds = 1000;
 constexpr int fifo_interval_milliseconds = 50;
+constexpr const char* directory_conflict_message =
+    "a task changes the working directory, as the program has since the launch of that task";
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
 Descriptor create_listener() {
@@ -111,6 +113,10 @@ bool is_agent_pipe(FileId id) {
 
 std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
   return descriptor == AT_FDCWD ? fmt::format("/proc/{}/cwd", pid) : fmt::format("/proc/{}/fd/{}", pid, descriptor);
+}
+
+std::string read_peer_file(pid_t pid, int descriptor) {
+  return read_bytes(open_path(get_peer_descriptor_path(pid, descriptor), O_RDONLY));
 }
 
 std::string extend_inherited_variable(const char* name, const std::string& value) {
@@ -320,6 +326,9 @@ std::string FileServer::get_absolute_path(const Request& request, std::size_t in
   const std::string& path = request.paths[index];
   if (path.starts_with('/')) return path;
   const int descriptor = request.directories[index];
+  if (const Descriptor* directory = descriptor == AT_FDCWD ? task_directories_.find_directory(request.caller) : nullptr;
+      directory != nullptr && !contexts_.has_task_change(ContextPart::directory, {request.caller, request.pid}))
+    return read_directory_path(getpid(), directory->get()) + '/' + path;
   const auto* context =
       descriptor == AT_FDCWD ? contexts_.find_context(ContextPart::directory, {request.caller, request.pid}) : nullptr;
   return (context != nullptr ? context->directory : read_directory_path(request.pid, descriptor)) + '/' + path;
@@ -347,6 +356,7 @@ void FileServer::apply_next_role() {
     view_.journal.select_start(view_.role.epoch, {view_.role.start_position, view_.role.start_epoch});
     view_.published_position = 0;
     has_awaited_outputs_ = false;
+    task_directories_.release_tasks(max_position);
   }
 }
 
@@ -365,16 +375,47 @@ void FileServer::update_position(Caller& caller) {
 }
 
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
-  if (access.caller.scope == Scope::task && part == ContextPart::directory && access.pid == view_.issuing_pid) {
-    if (!view_.role.has_single_worker)
-      throw WorkerConflictError("a task changes the working directory, which the program and all other tasks share");
-    // The task would return to the directory of its launch, and take the program there.
-    if (!view_.role.are_launches_synchronous && contexts_.find_context(part, access) != nullptr)
-      throw LaunchConflictError(
-          "a task changes the working directory, as the program has since the launch of that task");
-  }
+  // The task would return to the directory of its launch, and take the program there.
+  if (part == ContextPart::directory && access.pid == view_.issuing_pid && !view_.role.are_launches_synchronous &&
+      contexts_.find_context(part, access) != nullptr)
+    throw LaunchConflictError(directory_conflict_message);
   if (access.caller.scope == Scope::task) return contexts_.add_task_change(part, access);
   contexts_.add_context({access.caller.position, read_directory_path(access.pid, AT_FDCWD), read_umask(access.pid)});
+}
+
+FileReply FileServer::enter_task_directory(Request request) {
+  if (view_.role.has_single_worker || request.pid != view_.issuing_pid) return {.outcome = Outcome::direct};
+  if (request.caller.seen_position != 0 ||
+      request.caller.running_positions.first < request.caller.running_positions.last)
+    throw WorkerConflictError("a thread that may work for several tasks changes the working directory");
+  Descriptor directory = open_path(get_peer_descriptor_path(request.pid, request.directories[0]) + "/.", O_PATH);
+  const std::string path = get_absolute_path(request, 0);
+  request.directories[0] = AT_FDCWD;
+  task_directories_.enter_directory(request.caller.position, get_absolute_path(request, 0), path, std::move(directory));
+  return {};
+}
+
+std::optional<FileReply> FileServer::release_task_directories(const Request& request) {
+  const Caller& caller = request.caller;
+  // Such a request does not say which tasks have finished.
+  if (request.pid != view_.issuing_pid || (caller.oldest_task_position == max_position && !caller.can_wait))
+    return std::nullopt;
+  const Descriptor directory = task_directories_.release_tasks(caller.oldest_task_position);
+  if (directory.get() < 0) return std::nullopt;
+  if (contexts_.find_directory_change(max_position, read_directory_path(request.pid, AT_FDCWD)) != 0)
+    throw LaunchConflictError(directory_conflict_message);
+  return FileReply{.outcome = Outcome::moved, .text = std::filesystem::read_symlink(get_descriptor_path(directory))};
+}
+
+void FileServer::check_task_directories(const Request& request) const {
+  const auto is_relative = [&](std::size_t index) {
+    return request.directories[index] == AT_FDCWD && !request.paths[index].empty() && request.paths[index][0] != '/';
+  };
+  if (request.operation > Operation::traverse_tree || (!is_relative(0) && !is_relative(1))) return;
+  if (task_directories_.is_ambiguous(request.caller))
+    throw WorkerConflictError("a task has changed the working directory, and a thread that may work for it uses that");
+  if (request.operation == Operation::traverse_tree && task_directories_.find_directory(request.caller) != nullptr)
+    throw WorkerConflictError("a task has changed the working directory, and calls fts_open");
 }
 
 Access FileServer::describe_access(const Request& request) {
@@ -392,7 +433,9 @@ FileReply FileServer::handle_request(Request request) {
   Caller& caller = request.caller;
   if (caller.can_wait) view_.issuing_pid = request.pid;
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
+  if (std::optional<FileReply> reply = release_task_directories(request)) return std::move(*reply);
   update_position(caller);
+  check_task_directories(request);
   const Access access = describe_access(request);
   if (request.operation >= Operation::renew_snapshot && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
@@ -400,12 +443,10 @@ FileReply FileServer::handle_request(Request request) {
     if (const auto mounts = ContainerMounts::read_mounts(request.pid))
       return handle_container_request(request, access, *mounts);
   }
-  const auto read_records = [&] {
-    return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
-  };
   switch (request.operation) {
     case Operation::get_working_directory:
     case Operation::check_variable:
+    case Operation::check_child_process:
       return handle_context_request(request, access);
     case Operation::declare_output:
       return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
@@ -413,6 +454,8 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::prepare_context_change:
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
+    case Operation::enter_task_directory:
+      return enter_task_directory(request);
     case Operation::report_position:
       if (caller.scope == Scope::task && request.pid == view_.issuing_pid)
         task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
@@ -427,17 +470,18 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_stalled_task:
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
     case Operation::report_stalled_launch:
-      throw WorkerConflictError(request.paths[0] + " waits for a lock while its launch waits for it");
+      throw WorkerConflictError(request.paths[0] + " waits for a lock while the program waits for it");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
-      view_.records.expect_records(read_records(), request.value, request.flags != 0);
+      view_.records.expect_records(read_peer_file(request.pid, request.directories[0]), request.value,
+                                   request.flags != 0);
       return {};
     case Operation::start_execution:
       return start_execution(request);
     case Operation::take_new_records:
       return {.descriptor = create_memory_file(view_.records.take_new_records())};
     case Operation::merge_records:
-      view_.records.merge_records(read_records());
+      view_.records.merge_records(read_peer_file(request.pid, request.directories[0]));
       return {};
     case Operation::get_all_records:
       return {.descriptor = create_memory_file(view_.records.encode_known_records(copies_.update_prefixes()))};
@@ -542,7 +586,7 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     case Operation::request_remapping:
       return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::confirm_fifo_open:
-      calls_.get_fifos().confirm_open(read_file_id(location));
+      calls_.get_fifos().confirm_open(read_file_id(location), request.flags, request.pid);
       return {};
     case Operation::report_failed_write:
       if (request.flags == EIO || request.flags == EROFS) check_disk_();
@@ -631,8 +675,12 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
                                                   const Access& access) {
   const Caller& caller = request.caller;
   const bool is_variable = request.operation == Operation::check_variable;
+  const bool is_child = request.operation == Operation::check_child_process;
   const auto find_position = [&](const Access& view_access, std::uint64_t last_position) {
     if (is_variable) return request.value;
+    if (is_child) {
+      return std::max({request.value, contexts_.get_end_position(), editor_.get_last_task_change(caller.position)});
+    }
     return std::max(find_directory_change(request, last_position),
                     find_change_position(request, path, view_access, last_position));
   };
@@ -654,6 +702,11 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
     is_conflict = position != 0 && request.have_tasks_finished == false;
   }
   if (!is_conflict) return position;
+  if (is_child) {
+    throw LaunchConflictError(
+        "a thread that may work for a task uses a child process, which would see changes since the launch of that "
+        "task");
+  }
   throw LaunchConflictError(fmt::format(
       "a thread or a process that may work for a task uses {}, which has changed since the launch of that task",
       is_variable ? "the variable " + path : view_.format_path(path)));

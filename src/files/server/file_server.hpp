@@ -9,6 +9,7 @@
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
 #include "files/server/launch_contexts.hpp"
+#include "files/server/task_directories.hpp"
 #include "files/server/task_outputs.hpp"
 
 namespace reprise::files {
@@ -92,6 +93,11 @@ class FileServer {
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.
   void update_position(Caller& caller);
   void prepare_context_change(ContextPart part, const Access& access);
+  FileReply enter_task_directory(Request request);
+  /// Returns a reply with Outcome::moved if one of the finished tasks has stayed in its directory.
+  std::optional<FileReply> release_task_directories(const Request& request);
+  /// Throws WorkerConflictError if `request` has a relative path for which TaskDirectories is not sufficient.
+  void check_task_directories(const Request& request) const;
   /// The directory in the view for which `descriptor` of the process stands.
   std::string read_directory_path(pid_t pid, int descriptor);
   /// Makes path `index` of the request absolute.
@@ -124,6 +130,7 @@ class FileServer {
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   LaunchContexts contexts_;
+  TaskDirectories task_directories_;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.

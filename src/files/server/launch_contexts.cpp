@@ -23,13 +23,18 @@ void LaunchContexts::add_task_change(ContextPart part, const Access& access) {
 const LaunchContexts::Context* LaunchContexts::find_context(ContextPart part, const Access& access) const {
   const std::uint64_t position = access.caller.position;
   const auto context = std::ranges::upper_bound(contexts_, position, {}, &Context::end_position);
-  if (access.caller.scope != Scope::task || context == contexts_.end()) return nullptr;
-  const auto first_change = task_changes_.lower_bound({position, 0, {}});
-  if (first_change == task_changes_.end() || std::get<0>(*first_change) != position) return &*context;
-  for (pid_t pid = access.pid; pid > 1; pid = read_parent_pid(pid)) {
-    if (task_changes_.contains({position, pid, part})) return nullptr;
-  }
+  if (access.caller.scope != Scope::task || context == contexts_.end() || has_task_change(part, access)) return nullptr;
   return &*context;
+}
+
+bool LaunchContexts::has_task_change(ContextPart part, const Access& access) const {
+  const std::uint64_t position = access.caller.position;
+  const auto first_change = task_changes_.lower_bound({position, 0, {}});
+  if (first_change == task_changes_.end() || std::get<0>(*first_change) != position) return false;
+  for (pid_t pid = access.pid; pid > 1; pid = read_parent_pid(pid)) {
+    if (task_changes_.contains({position, pid, part})) return true;
+  }
+  return false;
 }
 
 std::uint64_t LaunchContexts::find_directory_change(std::uint64_t last_position,

@@ -23,6 +23,9 @@ class LaunchContexts {
   void add_task_change(ContextPart part, const Access& access);
   /// Returns null if the process of `access` has the right value of `part`.
   [[nodiscard]] const Context* find_context(ContextPart part, const Access& access) const;
+  [[nodiscard]] bool has_task_change(ContextPart part, const Access& access) const;
+  /// The position of the last change, or 0.
+  [[nodiscard]] std::uint64_t get_end_position() const { return is_empty() ? 0 : contexts_.back().end_position; }
   [[nodiscard]] bool is_empty() const { return contexts_.empty(); }
   /// Returns the position of the last change of the working directory up to `last_position`, or 0.
   [[nodiscard]] std::uint64_t find_directory_change(std::uint64_t last_position,

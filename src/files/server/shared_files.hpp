@@ -39,6 +39,7 @@ class SharedFiles {
   /// The tasks before `position` have finished.
   void release_uses(std::uint64_t position);
 
+  [[nodiscard]] bool has_write_mappings() const { return !mappings_.empty(); }
   /// Whether any process had `id` mapped for writing at the launch at `position`, or `pid` had it open in HDF5.
   [[nodiscard]] bool is_shared(pid_t pid, FileId id, std::uint64_t position) const;
 

@@ -51,6 +51,7 @@ constexpr const char* markers_name = "markers";
 constexpr const char* former_directories_name = "former-directories";
 /// The position at which a copy of the run directory has continued a journal that it shares with its original.
 constexpr const char* fork_note_name = "fork-position";
+constexpr const char* start_time_note_name = "start-time";
 
 /// Each checkpoint of `epoch` that follows this note also follows an fsync of the claim.
 std::string get_claim_note_name(std::uint64_t epoch) { return fmt::format("claim-{}", epoch); }
@@ -236,6 +237,8 @@ std::uint64_t VersionJournal::get_token() {
   }
   return token_;
 }
+
+std::int64_t VersionJournal::read_start_time() { return read_note(start_time_note_name).value_or(0); }
 
 void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   open_directory();
@@ -486,6 +489,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   separate_entries(directory_ / entries_name);
   // A power loss may have torn the last entry.
   if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
+  if (writer_epoch_ == 0) write_note(start_time_note_name, read_modification_time(directory_ / entries_name));
   append_entry({EntryType::claim, epoch, "", start_position, start_checkpoint_.epoch});
   claimed_epoch_ = epoch;
   write_note(get_claim_note_name(epoch), 1);

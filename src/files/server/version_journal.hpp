@@ -78,6 +78,8 @@ class VersionJournal {
   [[nodiscard]] std::uint64_t read_last_epoch() const;
   /// Equal for the processes that share this journal.
   std::uint64_t get_token();
+  /// A time of the journal's file system that precedes all changes of the run, or 0.
+  std::int64_t read_start_time();
   [[nodiscard]] std::uint64_t get_writer_epoch() const { return writer_epoch_; }
   /// The last few epochs that had a writer, in ascending order.
   [[nodiscard]] const std::set<std::uint64_t>& get_recent_epochs() const { return recent_epochs_; }

@@ -51,6 +51,13 @@ void ViewEditor::add_task_state(FileView::TaskState state) {
   view_.states_for_tasks[task_state_paths_.back()].push_back(std::move(state));
 }
 
+std::uint64_t ViewEditor::get_last_task_change(std::uint64_t position) const {
+  if (shared_files_.has_write_mappings()) return position;
+  return std::max(
+      content_history_.get_last_position(),
+      task_state_paths_.empty() ? 0 : view_.states_for_tasks.at(task_state_paths_.back()).back().end_position);
+}
+
 void ViewEditor::release_task_states(std::uint64_t position) {
   view_.oldest_task_position = position;
   content_history_.release_records(position);
@@ -451,22 +458,32 @@ void ViewEditor::restore_copy_times() {
     if (change.kind == FileKind::regular && !change.location.empty() && change.location != path)
       paths_by_time.emplace(read_attributes(change.location).modification_time, path);
   }
-  std::int64_t max_time = INT64_MAX;
-  std::int64_t next_max_time = INT64_MAX;
+  // The limits that the later files impose. Only a status change time is sure to follow the last write.
+  struct Limits {
+    std::int64_t modification_time = INT64_MAX;
+    std::int64_t change_time = INT64_MAX;
+  } limits, next_limits;
   std::int64_t previous_copy_time = INT64_MAX;
+  const std::int64_t start_time = view_.journal.read_start_time();
   for (const auto& [copy_time, path] : paths_by_time) {
     // The order of the copies within one tick of the clock is unknown, so they do not limit each other.
-    if (std::exchange(previous_copy_time, copy_time) != copy_time) max_time = next_max_time;
+    if (std::exchange(previous_copy_time, copy_time) != copy_time) limits = next_limits;
     const std::string& location = view_.changes.at(path).location;
     const FileAttributes real = read_attributes(path);
-    if (real.modification_time == copy_time) continue;  // The program has set that time, or has not changed the file.
-    std::int64_t time = std::min(copy_time, max_time);
-    if (real.kind == FileKind::regular && real.modification_time < time && real != view_.find_original(path) &&
-        real.size == read_attributes(location).size && is_prefix_of(location, path))
+    // The program has set that time, or has not changed the file.
+    if (real.modification_time == copy_time || copy_time > read_change_time(location)) continue;
+    const std::int64_t change_time = read_change_time(path);
+    const bool is_backdated = real.modification_time < start_time && real.modification_time != change_time;
+    std::int64_t time = std::min(copy_time, limits.modification_time);
+    if (real.kind == FileKind::regular && real.modification_time <= std::min(copy_time, limits.change_time) &&
+        !is_backdated && real != view_.find_original(path) && real.size == read_attributes(location).size &&
+        is_prefix_of(location, path)) {
       time = real.modification_time;
+      next_limits.change_time = std::min(next_limits.change_time, change_time);
+    }
     if (time == copy_time) continue;
     set_modification_time(location, time);
-    next_max_time = std::min(next_max_time, time - time_step_nanoseconds);
+    next_limits.modification_time = std::min(next_limits.modification_time, time - time_step_nanoseconds);
   }
 }
 

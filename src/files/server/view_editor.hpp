@@ -62,6 +62,8 @@ class ViewEditor {
   void keep_before_output(const FileState& file, std::uint64_t end_position);
   /// A task creates `path`, so it no longer counts as absent for the unfinished ones.
   void forget_absence(const std::string& path);
+  /// The unfinished tasks before the result see other files than the program, which is at `position`.
+  [[nodiscard]] std::uint64_t get_last_task_change(std::uint64_t position) const;
   /// The tasks before `position` have finished.
   void release_task_states(std::uint64_t position);
 
