@@ -5,14 +5,23 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace reprise::cluster {
 namespace {
 
 constexpr std::size_t diagnostics_batch_bytes = max_frame_bytes / 16;
 constexpr std::size_t max_pending_event_count = 256;
-/// The spares and this many ranks save the number of printed lines, so that it survives the loss of two disks.
 constexpr std::uint32_t line_count_copy_count = 3;
+
+/// Whether `rank` saves the number of printed lines, as the spares do. It must survive the loss of two machines.
+bool is_line_count_holder(const AgentConfig& config, const std::vector<Member>& active_nodes, std::uint32_t rank) {
+  std::set<std::string> machines;
+  for (std::uint32_t index = 0; index <= rank && machines.size() < line_count_copy_count; ++index) {
+    if (machines.insert(config.get_storage_peer(active_nodes[index].node).machine).second && index == rank) return true;
+  }
+  return rank < line_count_copy_count;
+}
 
 void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   SubtreeProgress& progress = total.progress;
@@ -193,7 +202,7 @@ void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   node_.state.task_position = heartbeat.task_position;
   const bool has_printed =
       std::exchange(printed_line_count_, heartbeat.printed_line_count) != heartbeat.printed_line_count;
-  if (has_printed && rank_.value_or(0) < line_count_copy_count) node_.save_state();
+  if (has_printed && (!rank_ || is_line_count_holder(node_.config, start_.active_nodes, *rank_))) node_.save_state();
   if (heartbeat.is_reply_requested) report_to_parent(true);
 }
 

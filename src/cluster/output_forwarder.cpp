@@ -51,6 +51,15 @@ void OutputForwarder::emit_lines(OutputLines output) {
   }
 }
 
+void OutputForwarder::announce_line_count() {
+  node_.confirm_printed_lines();
+  if (node_.config.has_launcher || node_.state.printed_line_count <= member_.get_printed_line_count()) return;
+  announcement_time_ = node_.get_time();
+  member_.announce_printed_lines(node_.state.printed_line_count);
+  // Without children, lines are not batched by heartbeats, and the next tick saves their count.
+  if (!member_.get_children().empty()) save_line_count();
+}
+
 void OutputForwarder::print_lines(bool is_urgent) {
   // The program treats the checkpoint that it resumes from as acknowledged, so its output waits until that is true.
   if (member_.get_state().sequence == 1 && !member_.get_state().is_acknowledged) return;
@@ -64,17 +73,15 @@ void OutputForwarder::print_lines(bool is_urgent) {
   }
   // Silent spares are no longer children, and may have formed a new epoch.
   const bool has_quorum = node_.config.has_launcher || member_.has_quorum(&SubtreeProgress::saved_sequence, 0);
+  // A successor repeats the lines whose count it has not received, so those must be at most one batch.
+  const bool is_count_known =
+      node_.printed_lines.get_line_count() <= member_.get_printed_line_count() && confirmed_time >= announcement_time_;
   // While the reader is behind, lines stay in `tracker_`, which bounds their bytes and batches them.
   if (has_quorum && now - confirmed_time < std::min(node_.config.failure_timeout / 2, node_.timeout.get_duration()) &&
-      node_.host.get_pending_event_count() < 2)
+      (node_.config.has_launcher || is_count_known) && node_.host.get_pending_event_count() < 2)
     emit_lines(tracker_.take_lines(confirmed_time));
   if (node_.config.has_launcher) return;
-  node_.confirm_printed_lines();
-  if (node_.state.printed_line_count > member_.get_printed_line_count()) {
-    member_.announce_printed_lines(node_.state.printed_line_count);
-    // Without children, lines are not batched by heartbeats, and the next tick saves their count.
-    if (!member_.get_children().empty()) save_line_count();
-  }
+  announce_line_count();
   if (is_urgent && tracker_.get_pending_bytes() != 0 && confirmed_time >= reply_request_time_) {
     reply_request_time_ = now;
     member_.request_replies();
@@ -83,10 +90,11 @@ void OutputForwarder::print_lines(bool is_urgent) {
 
 std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::uint64_t> commit_position) {
   const bool was_blocked = is_blocked();
+  announce_line_count();
   // No epoch prints output from before the checkpoint again, so it must be out before the commit. Later lines wait, or
-  // a slow connection to the launcher would never drain.
+  // a slow disk or connection would never drain.
   auto mark = commit_position ? tracker_.find_mark(*commit_position) : std::nullopt;
-  const bool is_draining = mark && tracker_.get_taken_line_count() >= mark->line_count && node_.config.has_launcher;
+  const bool is_draining = mark && tracker_.get_taken_line_count() >= mark->line_count;
   if (!is_draining) print_lines(was_blocked || commit_position);
   if (mark && node_.config.has_launcher && synced_line_count_ < mark->line_count &&
       tracker_.get_taken_line_count() >= mark->line_count) {

@@ -25,6 +25,7 @@ class OutputForwarder {
  private:
   [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
   void emit_lines(OutputLines output);
+  void announce_line_count();
   void print_lines(bool is_urgent);
 
   Node& node_;
@@ -32,6 +33,7 @@ class OutputForwarder {
   OutputTracker tracker_;
   std::optional<FilteredOutput> filter_;  ///< Applies to the next mark.
   Duration reply_request_time_{0};
+  Duration announcement_time_{0};
   std::uint64_t saved_line_count_ = 0;
   std::uint64_t synced_line_count_ = 0;
 };

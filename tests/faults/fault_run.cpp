@@ -223,6 +223,22 @@ void MachineRun::start_all_nodes(const Arguments& options) {
 
 void MachineRun::signal_node(int node, int signal_number) { signal_tree(nodes_[node]->get_pid(), signal_number); }
 
+void MachineRun::wait_for_thread_states(int node, std::string_view states) {
+  const std::string path = "/proc/" + std::to_string(nodes_[node]->get_pid()) + "/task";
+  const auto has_states = [&] {
+    return std::ranges::all_of(std::filesystem::directory_iterator(path), [&](const auto& thread) {
+      return states.find(read_process_state(std::stoi(thread.path().filename())).state) != std::string_view::npos;
+    });
+  };
+  // A thread may wake one that the scan has already passed.
+  wait_until([&] {
+    for (int scan_index = 0; scan_index < 3; ++scan_index) {
+      if (!has_states()) return false;
+    }
+    return true;
+  });
+}
+
 int MachineRun::wait_for_node(int node) {
   const CommandResult result = std::exchange(nodes_[node], nullptr)->wait();
   earlier_output_ += result.standard_output;

@@ -89,6 +89,8 @@ class MachineRun : public CheckedRun {
   int wait_for_node(int node);
   /// Signals the agent and its children.
   void signal_node(int node, int signal_number);
+  /// Waits until each thread of the agent has one of `states`, which are letters as in ps.
+  void wait_for_thread_states(int node, std::string_view states);
   /// Waits for all nodes that are started, checks the result and returns the recoveries.
   Json finish();
 

@@ -238,7 +238,13 @@ TEST(MachineRun, ACutOffCoordinatorIsReplacedAndRejoins) {
   MachineRun run(Workload::steps, 4, 4, network.hosts, network.wrappers);
   run.start_all_nodes();
   Json status = run.wait_for(has_checkpoint);
+  // A cut between the printing of a batch and the sending of its count may repeat that batch. Without replies, the
+  // coordinator completes its batch and holds the later lines, which it must not print after the cut.
+  for (const int node : {1, 2, 3}) run.signal_node(node, SIGSTOP);
+  for (const int node : {1, 2, 3}) run.wait_for_thread_states(node, "TD");
+  run.wait_for_thread_states(0, "S");
   network.disconnect(0);
+  for (const int node : {1, 2, 3}) run.signal_node(node, SIGCONT);
   status = run.wait_for_next_checkpoint(run.wait_for_recovery(status, 3));
   network.reconnect(0);
   run.wait_for_recovery(status, 4);
