@@ -98,9 +98,7 @@ CheckpointOutputs::CheckpointOutputs(FileView& view, RealFiles& real_files) : vi
 
 void CheckpointOutputs::examine_checkpoints() {
   if (std::exchange(examined_epoch_, view_.role.epoch) == view_.role.epoch) return;
-  timespec time{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &time);  // The modification time of a later change is not below this clock.
-  examination_time_ = time.tv_sec * nanoseconds_per_second + time.tv_nsec;
+  examination_time_ = get_coarse_file_time();
   checkpoints_ahead_.clear();
   view_.journal.read_new_entries({});
   for (const CheckpointKey checkpoint : list_checkpoints()) {

@@ -145,11 +145,17 @@ FileState CopiedFiles::follow_link(FileState file, const Access& access) {
   return view_.resolve_path(file.path, false, access);
 }
 
+void CopiedFiles::add_link(const FileState& file) {
+  linked_keys_.insert(view_.get_content_key(file));
+  linked_inodes_.emplace(file.inode, file.modification_time);
+}
+
 std::uint64_t CopiedFiles::count_links(const FileState& file) const {
-  if (file.source != FileSource::original || file.kind != FileKind::regular ||
-      linked_keys_.contains(view_.get_content_key(file)))
-    return 0;
-  return file.link_count;
+  if (!file.is_versioned() || file.kind != FileKind::regular) return 0;
+  const bool is_linked = linked_keys_.contains(view_.get_content_key(file));
+  if (file.source == FileSource::original) return is_linked ? 0 : file.link_count;
+  if (is_linked) return editor_.get_output_history().count_paths(file);
+  return linked_inodes_.contains({file.inode, file.modification_time}) ? 0 : 1;
 }
 
 std::vector<Mapping> CopiedFiles::select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,

@@ -22,7 +22,7 @@ class CopiedFiles {
   void add_reader(const FileState& file, const Descriptor& reader);
   [[nodiscard]] bool has_reader(const FileState& file) const { return readers_.contains(view_.get_content_key(file)); }
   /// The program has given `file` another hard link.
-  void add_link(const FileState& file) { linked_keys_.insert(view_.get_content_key(file)); }
+  void add_link(const FileState& file);
   /// For the writer, before it replaces `original`. Keeps its inode for restore_inodes() if a copy cannot stand for it.
   void keep_inode(const FileState& original);
   /// A copy has just replaced `original`. Unless `is_truncated`, it has the same content.
@@ -106,6 +106,8 @@ class CopiedFiles {
   std::set<std::uint64_t> linked_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 
+  /// The inodes and times of the files in `linked_keys_`. A skipped launch gives such a file another content key.
+  std::set<std::pair<std::uint64_t, std::int64_t>> linked_inodes_;
   WriterRecords::Prefixes prefixes_;
   std::uint64_t recorded_bytes_ = 0;  ///< Of the contents in `prefixes_`.
   OriginalSizes original_sizes_{view_};

@@ -533,9 +533,16 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
   return descriptor;
 }
 
-std::uint64_t FileCalls::count_links(FileId id) const {
-  const auto entry = read_files_.find(id);
-  return entry != read_files_.end() && entry->second.inode == id.second ? copies_.count_links(entry->second) : 0;
+std::uint64_t FileCalls::count_links(const std::string& descriptor_path) {
+  const auto entry = read_files_.find(read_file_id(descriptor_path));
+  if (entry == read_files_.end()) return 0;
+  const auto& [id, file] = *entry;
+  // A restored output has another inode than its launch has written, and a later file may reuse that number.
+  const bool is_same_file = file.source == FileSource::output
+                                ? read_attributes(open_path(descriptor_path, O_PATH)).modification_time ==
+                                      attributes_.get_attributes(file).modification_time
+                                : file.inode == id.second;
+  return is_same_file ? copies_.count_links(file) : 0;
 }
 
 FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped) {

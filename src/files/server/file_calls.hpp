@@ -41,7 +41,7 @@ class FileCalls {
   FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
   ProgramFifos& get_fifos() { return fifos_; }
   /// See Operation::count_links.
-  [[nodiscard]] std::uint64_t count_links(FileId id) const;
+  [[nodiscard]] std::uint64_t count_links(const std::string& descriptor_path);
 
   // These do nothing unless `id` is that of a deferred descriptor.
   FileReply record_deferred_read(FileId id, const Access& access);

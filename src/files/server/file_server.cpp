@@ -159,6 +159,7 @@ void FileServer::stop_serving() {
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
+    outputs_.separate_skipped_outputs();
   } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
@@ -582,7 +583,7 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       record_shared_file(request);
       return {};
     case Operation::count_links:
-      return {.value = calls_.count_links(read_file_id(location))};
+      return {.value = calls_.count_links(location)};
     case Operation::request_remapping:
       return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::confirm_fifo_open:

@@ -37,6 +37,19 @@ bool OutputHistory::has_link(const std::string& path) const {
   return entry != entries_.end() && entry->second.source;
 }
 
+std::uint64_t OutputHistory::count_paths(const FileState& file) const {
+  const auto source = sources_.find({file.first_path, file.version});
+  const std::uint64_t link_count = source != sources_.end() ? source->second.link_count : 0;
+  try {
+    const FileState first = view_.resolve_path(file.first_path, false, internal_access);
+    // After a skipped launch, the first path has the same file as another version.
+    const bool is_same_file = first.version == file.version || (first.inode == file.inode && first == file);
+    return link_count + (is_same_file && !has_link(first.path) ? 1 : 0);
+  } catch (const std::system_error&) {  // The first path has become a loop of symbolic links.
+    return link_count;
+  }
+}
+
 void OutputHistory::add_new_change(OutputChange change) {
   if (!view_.role.is_writer()) return;
   new_changes_.push_back(std::move(change));

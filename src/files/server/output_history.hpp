@@ -36,6 +36,8 @@ class OutputHistory {
   [[nodiscard]] bool is_empty() const { return entries_.empty() && hidden_files_.empty(); }
   /// Whether the program has given an output the name `path`.
   [[nodiscard]] bool has_link(const std::string& path) const;
+  /// How many paths of the view lead to the resolved output `file`.
+  [[nodiscard]] std::uint64_t count_paths(const FileState& file) const;
   /// The latest change of each path. A link whose content this machine lacks has a location.
   std::vector<OutputChange> list_changes();
   /// The writer's changes since the last call of either function, in program order.

@@ -207,6 +207,20 @@ std::int64_t read_change_time(const std::string& path) {
   return status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec;
 }
 
+std::int64_t read_creation_time(const std::string& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
+      status.stx_btime.tv_sec == 0)
+    return read_change_time(path);
+  return status.stx_btime.tv_sec * nanoseconds_per_second + status.stx_btime.tv_nsec;
+}
+
+std::int64_t get_coarse_file_time() {
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  return time.tv_sec * nanoseconds_per_second + time.tv_nsec;
+}
+
 void set_modification_time(const std::string& path, std::int64_t time) {
   const std::array times{timespec{0, UTIME_OMIT}, convert_to_timespec(time)};
   utimensat(AT_FDCWD, path.c_str(), times.data(), 0);

@@ -52,6 +52,10 @@ std::optional<std::int64_t> read_directory_time(const std::string& path);
 std::int64_t read_modification_time(const std::string& path);
 /// Returns the time of the last status change, or 0 if `path` is missing.
 std::int64_t read_change_time(const std::string& path);
+/// Returns the time of the last status change instead if the file system does not record the creation.
+std::int64_t read_creation_time(const std::string& path);
+/// A lower bound for the times that a local file system assigns from now on. It lags behind get_file_time().
+std::int64_t get_coarse_file_time();
 void set_modification_time(const std::string& path, std::int64_t time);
 /// Makes the content of `path` durable, if it is a readable regular file.
 void sync_regular_file(const std::string& path);

@@ -20,6 +20,11 @@ std::string format_point_path(std::string path, std::uint64_t point_count, std::
   return path;
 }
 
+/// Whether `write_time` precedes the task that has written `staging_path`, whose directory is created for that task.
+bool is_backdated(const std::string& staging_path, std::int64_t write_time) {
+  return write_time < std::min(read_change_time(staging_path), read_creation_time(get_parent_path(staging_path)));
+}
+
 }  // namespace
 
 std::string TaskOutputs::resolve_program_links(const std::string& path, std::uint64_t point_count) {
@@ -83,22 +88,29 @@ void TaskOutputs::add_launch_time(const OutputDeclaration& output) {
   while (!launch_times_.empty() && launch_times_.back().end_position > output.position) launch_times_.pop_back();
   if (launch_times_.size() == max_launch_time_count) launch_times_.pop_front();
   launch_times_.push_back(
-      {output.position, output.position + std::max<std::uint64_t>(output.point_count, 1), get_file_time()});
+      {output.position, output.position + std::max<std::uint64_t>(output.point_count, 1), get_coarse_file_time(), get_file_time()});
 }
 
 void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t position) const {
   const auto launch = std::ranges::upper_bound(launch_times_, position, {}, &LaunchTime::end_position);
   if (launch == launch_times_.end() || launch->position > position) return;
   const std::int64_t write_time = read_modification_time(staging_path);
-  if (write_time <= launch->time) return;
-  // The status change shows the clock of the file system, which on another machine may be ahead of this one's.
-  const std::int64_t local_time = get_file_time();
+  // Another node may have run the task before rank 0 has reached its launch.
+  const bool may_advance = !is_backdated(staging_path, write_time);
+  // The status change shows the clock of the file system, which on another machine may differ from this one's.
+  const std::int64_t min_change_time = get_coarse_file_time();
+  const std::int64_t start_time = get_file_time();
   set_modification_time(staging_path, write_time);
   const std::int64_t change_time = read_change_time(staging_path);
-  const std::int64_t clock_offset =
-      change_time > get_file_time() ? change_time - local_time + max_clock_tick_nanoseconds : 0;
-  if (write_time <= change_time && launch->time + clock_offset < write_time)
-    set_modification_time(staging_path, launch->time + clock_offset);
+  const std::int64_t end_time = get_file_time();
+  std::int64_t min_time = launch->min_time;
+  std::int64_t time = launch->time;
+  if (change_time < min_change_time || change_time > end_time) {
+    min_time += change_time - end_time - max_clock_tick_nanoseconds;
+    time += change_time - start_time + max_clock_tick_nanoseconds;
+  }
+  if (write_time < min_time ? may_advance : write_time > time && write_time <= change_time)
+    set_modification_time(staging_path, time);
 }
 
 bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
@@ -195,6 +207,17 @@ void TaskOutputs::keep_replaced_inputs() {
       view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_permanent = true});
   }
   if (!std::exchange(replaced_inputs_, {}).empty()) view_.journal.prepare_sync()();
+}
+
+void TaskOutputs::separate_skipped_outputs() try {
+  for (const auto& [path, usage] : view_.usages) {
+    if (!usage.is_output_predicated || !view_.journal.get_versions().contains(path)) continue;
+    if (const FileAttributes real = read_attributes(path); real.kind != FileKind::regular || real.link_count < 2)
+      continue;
+    editor_.get_real_files().check_epoch();
+    view_.journal.separate_contents(path);
+  }
+} catch (const std::runtime_error&) {  // The disk has no space for the copy, and the link has the same content.
 }
 
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {

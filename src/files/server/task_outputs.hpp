@@ -22,6 +22,9 @@ class TaskOutputs {
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to
   /// the journal, which lacks those if another machine had rank 0.
   void keep_replaced_inputs();
+  /// For the writer, once all nodes have ended. Replaces the journal's hard links of the files that skipped tasks have
+  /// left in place by copies, since compressors refuse a file that has a second link.
+  void separate_skipped_outputs();
 
  private:
   struct OutputDeclaration {
@@ -36,7 +39,8 @@ class TaskOutputs {
   struct LaunchTime {
     std::uint64_t position;
     std::uint64_t end_position;
-    std::int64_t time;  ///< From get_file_time().
+    std::int64_t min_time;  ///< From get_coarse_file_time().
+    std::int64_t time;      ///< From get_file_time().
   };
 
   /// A task stages its file beside the real path, so that must lead where it does in the view. The writer ensures that,
