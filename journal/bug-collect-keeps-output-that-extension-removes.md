@@ -1,10 +1,18 @@
-# A collected output stays after an extension removes it (open)
+# A collected output stayed after an extension had removed it
 
-Case: collect-keeps-output-that-extension-removes. An observation of a model tester of the part `upgrades`.
+Cases: collect-keeps-output-that-extension-removes, collect-keeps-released-output-that-extension-renames. Found by a model tester of the part `upgrades`.
 
-**Symptom.** Under `local`, the collecting host keeps a file that `main` has removed since an earlier `collect`. No data is lost.
+**Symptom.** Under `local`, the collecting host kept a file that `main` had removed since an earlier `collect`. If `main` had renamed it after the
+release of its copies, it also lacked the new name.
 
-**Cause.** The catalog forgets a version that has lost its paths or its copies, and `collect` does not record what it has written.
+**Cause.** The catalog forgets a version that has lost its paths or its copies, and `collect` did not record what it had written.
 
-**Not fixed.** No fix was implemented. `collect` would need a list of the files that it has written, with their hashes, so that it
-never deletes a file of the user. Checkpoints would have to keep the removals of released outputs, to tell them from outputs that remain.
+**Fix.** `collect` lists its files in `collected-outputs`, with inode, size and time. The next one fetches the program's final changes from rank 0's
+machine, and applies them to the listed files that are unchanged. Each file that loses a name is kept in `replaced-outputs/`.
+
+**Rejected.** Removing every listed file that the catalog lacks: so do released outputs and those of other branches.
+
+**Cost.** About 250 bytes for each collected file.
+
+**What remains.** If rank 0's machine does not answer, or its agent was killed, the files stay until a `collect` that gets the changes. So does an
+emptied directory other than a store.

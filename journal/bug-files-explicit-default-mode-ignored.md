@@ -1,9 +1,17 @@
-# The mode that a task sets is ignored if it equals the default mode
+# The mode that a task set was ignored if it equalled the default mode
 
-- Cases: files-explicit-default-mode-ignored
-- Finder: a model tester of the part `files`
-- Trigger: with umask 022, a task calls `chmod(staging_path, 0644)`; the file that it replaces has mode 666. The control sets 640.
-- Expected: mode 644.
-- Got: mode 666, with status 0.
-- Cause, as the tester read it: src/output/output_files.cpp:127 takes the default mode for one that the task has not set.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+Cases: files-explicit-default-mode-ignored, files-explicit-default-mode-not-delivered. Found by a model tester of the part `files`.
+
+**Symptom.** With umask 022, a task set mode 644, but its output kept the mode 666 of the file that it replaced.
+
+**Cause.** The staged file does not show whether its mode was set.
+
+**Fix.** The file server leaves a marker in the staging directory when a task calls `chmod` or `fchmod`. The OutputRecord carries it to the delivery
+and to `collect`.
+
+**Rejected.** Creating the staged file with the inherited mode before the task: an exclusive creation, such as Fortran's `status='new'`, would fail.
+
+**Cost.** One status call for each output, one request for each `fchmod`, and a further field in an OutputRecord.
+
+**What remains.** A program that is started without `reprise` has no file server. A mode is not noticed if the task sets it under another name and then
+renames the file.

@@ -9,6 +9,6 @@ Case: upgrades-collect-loses-output-mode. Found by a model tester of the part `u
 **Fix.** The request for `chmod` carries the mode. `OutputHistory` passes it to the catalog, and `collect` applies it. It is stored beside
 the task's mode, so that a resume from before the call does not see it.
 
-**Remaining.** `fchmod` on a descriptor that only reads the output, access control lists, times, and the modes of directories.
+**Remaining.** See [the fix for `fchmod` and directories](bug-collect-loses-descriptor-and-directory-modes.md).
 
 **Cost.** A further field in an OutputRecord.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <csignal>
@@ -11,6 +12,7 @@
 #include <set>
 
 #include "checkpoint/release_marker.hpp"
+#include "cli/collected_files.hpp"
 #include "cli/copy_sources.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_run.hpp"
@@ -20,6 +22,7 @@
 #include "cluster/system/agent_process.hpp"
 #include "files/output_hash.hpp"
 #include "files/server/input_records.hpp"
+#include "files/server/system_files.hpp"
 #include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
@@ -59,6 +62,7 @@ struct Machine {
   std::unique_ptr<CopySource> source;
   std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();
   bool is_skipped = false;
+  bool has_rank_zero = false;      ///< It sees the directory of the last rank 0.
   bool may_get_rank_zero = false;  ///< It has node 0, or the last rank 0.
 
   [[nodiscard]] Reply call(const CopyRequest& request) const {
@@ -81,7 +85,6 @@ class Collector {
     insert_packs(packs_, location.packs);
     const auto manifest = decode<Manifest>(read_blob(location.manifest));
     insert_packs(packs_, manifest.packs);
-    const Path working_directory = fs::current_path();
     const CheckpointMetadata metadata = decode_metadata(read_blob(manifest.metadata));
     resumes_ = files::list_resumes(metadata.input_records);
     const Path base_directory = find_base_directory(metadata.base_directory);
@@ -89,6 +92,7 @@ class Collector {
     fs::current_path(base_directory);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
+    std::map<std::string, Path> first_paths;  // Of the links.
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     std::vector<OutputRecord> records = read_records(manifest);
@@ -98,16 +102,16 @@ class Collector {
       insert_packs(packs_, record.packs);
       std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
                         std::back_inserter(files));
+      for (const OutputLink& link : record.links)
+        first_paths[link.path] = link.member_name.empty() ? Path(record.path) : Path(record.path) / link.member_name;
       if (record.is_directory()) release.paths.push_back(base_directory / record.path);
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
-    std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
-    for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
-    call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
+    restore_outputs(stores, files, first_paths);
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
                byte_count_.load(), record_->id.task_count);
-    fs::current_path(working_directory);
+    fs::current_path(working_directory_);
     // A minority of the machines may not know the newest checkpoint.
     if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata) &&
         !has_stale_store(stores, base_directory)) {
@@ -123,10 +127,71 @@ class Collector {
     return base.relative_path.empty() || base.absolute_path == fs::current_path() ? "." : base.relative_path;
   }
 
+  /// Erases the `stores` and `files` that an earlier collection has restored for good.
+  void restore_outputs(std::vector<OutputRecord>& stores, std::vector<OutputRecord>& files,
+                       const std::map<std::string, Path>& first_paths) {
+    CollectedFiles collected(run_directory_, run_id_, record_->id.position);
+    if (!collected.is_empty() && !machines_[0].has_rank_zero)
+      collected.apply_changes(read_final_changes(machines_), files, get_backup_directory());
+    for (auto* records : {&stores, &files})
+      std::erase_if(*records, std::bind_front(&CollectedFiles::is_restored_once, &collected));
+    const std::vector<std::string> new_directories = list_missing_directories(stores, files);
+    std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
+    for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
+    call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
+    copy_directory_modes(new_directories);
+    if (!are_outputs_local_ || machines_.size() == 1) return;
+    // The user may move these away, as after a release of their copies.
+    const bool is_restored_once = machines_[0].has_rank_zero && may_move_rank_zero();
+    for (const OutputRecord& store : stores) collected.add_output(store, store.path, is_restored_once);
+    for (const OutputRecord& file : files)
+      collected.add_output(file, first_paths.contains(file.path) ? first_paths.at(file.path) : Path(file.path),
+                           is_restored_once);
+    collected.save_list();
+  }
+
+  /// The directories that the restoration creates, relative to the working directory unless a record's path is
+  /// absolute.
+  [[nodiscard]] std::vector<std::string> list_missing_directories(std::span<const OutputRecord> stores,
+                                                                  std::span<const OutputRecord> files) const {
+    const Path base_directory = fs::current_path().lexically_relative(working_directory_);
+    std::set<std::string> directories;
+    const auto add_directory = [&](Path path) {
+      while (path.has_relative_path() && !disk_.exists(path) && directories.insert(base_directory / path).second)
+        path = path.parent_path();
+    };
+    for (const OutputRecord& store : stores) add_directory(store.path);
+    for (const OutputRecord& file : files) add_directory(Path(file.path).parent_path());
+    return {directories.begin(), directories.end()};
+  }
+
+  /// Gives `directories` the modes that they have on the machine of rank 0. The owner keeps all permissions, which a
+  /// later collection needs.
+  void copy_directory_modes(const std::vector<std::string>& directories) {
+    const auto machine = std::ranges::find_if(machines_, &Machine::has_rank_zero);
+    if (machines_[0].has_rank_zero || machine == machines_.end() || directories.empty()) return;
+    const Reply reply = machine->call({.kind = CopyRequest::Kind::read_modes, .paths = directories});
+    if (!reply.is_success) return;
+    const auto modes = decode<std::vector<std::uint32_t>>(reply.data);
+    for (std::size_t index = 0; index < directories.size(); ++index) {
+      const Path path = working_directory_ / directories[index];
+      if (modes.at(index) != 0)
+        chmod(path.c_str(), modes[index] | S_IRWXU | (files::read_attributes(path).mode & S_ISGID));
+    }
+  }
+
+  [[nodiscard]] Path get_backup_directory() const {
+    return run_directory_ / "replaced-outputs" / std::to_string(record_->epoch);
+  }
+
+  /// Whether another machine may get rank 0 before the program ends.
+  [[nodiscard]] bool may_move_rank_zero() const { return !is_final(record_->id.kind) && machines_.size() > 1; }
+
   /// A run that is resumed or extended restores the files of rank 0's machine from the copies, or fetches them there.
   [[nodiscard]] bool needs_copies(const CheckpointMetadata& metadata) const {
     if (!are_outputs_local_) return !is_final(record_->id.kind);
-    return !has_rank_zero_ && (!is_final(record_->id.kind) || files::has_used_outputs(metadata.input_records));
+    if (machines_[0].has_rank_zero) return may_move_rank_zero();
+    return !is_final(record_->id.kind) || files::has_used_outputs(metadata.input_records);
   }
 
   /// Whether the machine on which an extension of the run would load one of the collected `stores` has other content
@@ -192,12 +257,32 @@ class Collector {
     std::vector<OutputRecord> records;
     for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this)))
       std::ranges::move(segment, std::back_inserter(records));
-    if (!is_final(record_->id.kind)) return records;
-    std::vector<Path> directories;
-    for (const NodeId id : list_node_directories(run_directory_))
-      directories.push_back(get_node_directory(run_directory_, id));
-    output::apply_final_changes(disk_, output::read_final_changes(disk_, directories, record_->epoch), records);
+    if (is_final(record_->id.kind))
+      output::apply_final_changes(disk_, read_final_changes(std::span(machines_).first(1)), records);
+    // The file server names a link relative to the working directory.
+    const Path link_directory = working_directory_.lexically_relative(fs::current_path());
+    for (OutputRecord& record : records) {
+      for (OutputLink& link : record.links) link.path = (link_directory / link.path).lexically_normal();
+    }
     return records;
+  }
+
+  /// Unless the program has ended, this omits the changes that follow the checkpoint.
+  [[nodiscard]] std::vector<files::OutputChange> read_final_changes(std::span<const Machine> machines) const {
+    std::vector<std::string> documents;
+    for (const Machine& machine : machines) {
+      const bool is_own_machine = &machine == machines_.data();
+      if (!is_own_machine && !machine.has_rank_zero) continue;
+      const Reply reply = machine.call({.kind = CopyRequest::Kind::read_changes});
+      if (!reply.is_success && is_own_machine) throw std::runtime_error(reply.data);
+      if (reply.is_success)
+        std::ranges::move(decode<std::vector<std::string>>(reply.data), std::back_inserter(documents));
+    }
+    auto changes = output::decode_final_changes(documents, record_->epoch, working_directory_);
+    std::erase_if(changes, [this](const files::OutputChange& change) {
+      return !is_final(record_->id.kind) && change.position >= record_->id.position;
+    });
+    return changes;
   }
 
   std::vector<Reply> call_all(const CopyRequest& request) {
@@ -234,10 +319,11 @@ class Collector {
       for (const StoredState& state : deserialize<std::vector<StoredState>>(state_lists[index])) {
         if (state.is_shared) continue;
         const bool has_rank_zero = state.has_rank_zero && state.last_epoch >= record_->epoch;
-        has_rank_zero_ |= has_rank_zero && index == 0;
+        machines_[index].has_rank_zero |= has_rank_zero;
         machines_[index].may_get_rank_zero |= has_rank_zero || state.node == 0;
       }
     }
+    run_id_ = run.run.run_id;
     are_outputs_local_ = run.are_outputs_local;
     // Without --hosts, this machine is the only one that is asked.
     has_node_majority_ = machines_.size() > 1 || run.is_shared || 2 * states.size() > run.run.node_count;
@@ -298,27 +384,29 @@ class Collector {
       // Its copies are about to be removed.
       const Path path = disk_.resolve_path(record.path);
       record.is_directory() ? output::sync_all_members(disk_, path) : sync_file(disk_, path);
-      if (!has_rank_zero_) set_program_modes(record, path);  // Otherwise `path` may have a later mode.
+      if (!machines_[0].has_rank_zero) set_program_modes(record, path);  // Otherwise `path` may have a later mode.
       return disk_.sync_directory(path.parent_path());
     }
     output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
-                           run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
+                           get_backup_directory());
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
       call_concurrently(output::count_pieces(record), [&](std::size_t index) {
         output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
       });
       if (record.is_directory()) output::sync_all_members(disk_, staging_path);
       set_program_modes(record, staging_path);
+      if (!record.is_directory() && !record.program_modes.empty()) output::mark_explicit_mode(disk_, staging_path);
     });
   }
 
   Disk& disk_ = get_system_disk();
   std::vector<Machine> machines_;  ///< This one comes first.
   Path run_directory_;
+  Path working_directory_ = fs::current_path();
+  std::string run_id_;
   std::size_t answer_count_ = 0;
   std::optional<CommitRecord> record_;
   bool are_outputs_local_ = false;
-  bool has_rank_zero_ = false;  ///< This machine sees the directory of the last rank 0.
   bool has_node_majority_ = false;
   ReleasePoint released_;
   std::vector<files::Resume> resumes_;

@@ -27,6 +27,15 @@ constexpr Duration reconnection_delay = std::chrono::milliseconds(100);
 
 Duration get_time() { return get_system_clock().get_time(); }
 
+std::vector<std::uint32_t> read_directory_modes(std::span<const std::string> paths) {
+  std::vector<std::uint32_t> modes;
+  for (std::error_code ignored; const std::string& path : paths) {
+    const std::filesystem::file_status status = std::filesystem::status(path, ignored);
+    modes.push_back(is_directory(status) ? static_cast<std::uint32_t>(status.permissions()) : 0);
+  }
+  return modes;
+}
+
 class LocalSource final : public CopySource {
  public:
   explicit LocalSource(RunLocation location) : location_(std::move(location)) {}
@@ -40,6 +49,8 @@ class LocalSource final : public CopySource {
       if (request.kind == CopyRequest::Kind::read_blocks) return read_any_copy(request);
       if (request.kind == CopyRequest::Kind::hash_store && disk_.exists(Path(request.paths.at(0)) / ".zgroup"))
         return {true, encode(files::hash_output(request.paths[0]))};
+      if (request.kind == CopyRequest::Kind::read_changes) return {true, encode(read_final_changes())};
+      if (request.kind == CopyRequest::Kind::read_modes) return {true, encode(read_directory_modes(request.paths))};
       if (request.kind == CopyRequest::Kind::release) release_copies(request);
       return {true, ""};
     } catch (const std::exception& error) {
@@ -107,6 +118,15 @@ class LocalSource final : public CopySource {
       }
     }
     return reply;
+  }
+
+  std::vector<std::string> read_final_changes() {
+    std::vector<std::string> documents;
+    for (const NodeId id : node_ids_) {
+      const Path path = get_node_directory(location_.run_directory, id) / files::final_changes_name;
+      if (disk_.exists(path)) documents.push_back(read_file(disk_, path));
+    }
+    return documents;
   }
 
   void release_copies(const CopyRequest& request) {

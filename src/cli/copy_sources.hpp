@@ -13,12 +13,14 @@ namespace reprise::storage {
 
 struct CopyRequest {
   enum class Kind : std::uint8_t {
-    list_states,  ///< Returns the StoredStates, from serialize().
-    describe,     ///< Returns the CopyInventory of `run`. Later requests ignore the directories of other runs.
-    read_blocks,  ///< Returns `blocks` of `pack`.
-    release,      ///< Removes the copies up to `epoch` and `position`, and the parts of the stores `paths`.
-    finish,       ///< Ends the server, with a failure if `epoch` is 0.
-    hash_store    ///< Returns the files::hash_output() of `paths[0]`, or an empty text if that is no store.
+    list_states,   ///< Returns the StoredStates, from serialize().
+    describe,      ///< Returns the CopyInventory of `run`. Later requests ignore the directories of other runs.
+    read_blocks,   ///< Returns `blocks` of `pack`.
+    release,       ///< Removes the copies up to `epoch` and `position`, and the parts of the stores `paths`.
+    finish,        ///< Ends the server, with a failure if `epoch` is 0.
+    hash_store,    ///< Returns the files::hash_output() of `paths[0]`, or an empty text if that is no store.
+    read_changes,  ///< Returns the list of the nodes' files with files::final_changes_name.
+    read_modes     ///< Returns the list of the modes of the directories `paths`, with 0 for a missing one.
   };
   Kind kind = Kind::describe;
   Pack pack{};

@@ -8,6 +8,7 @@
 #include "checkpoint/release_marker.hpp"
 #include "checkpoint/stored_state.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "cli/collected_files.hpp"
 #include "cli/run_directory.hpp"
 #include "files/server/version_journal.hpp"
 #include "output/temporary_directories.hpp"
@@ -56,6 +57,7 @@ void remove_reports(const Path& run_directory, bool should_remove_diagnostics) {
         nlohmann::json::parse(std::ifstream(path), nullptr, false).contains("etcd_nodes"))
       remove(path);
   }
+  remove(run_directory / collected_files_name);
   if (!should_remove_diagnostics) return;
   Disk& disk = get_system_disk();
   const Path diagnostics_directory = run_directory / "diagnostics";

@@ -7,7 +7,8 @@
 
 namespace reprise::files {
 
-/// In the directory of the node whose program has ended as rank 0. It holds an `epoch` and its `changes`.
+/// In the directory of the node whose program has ended as rank 0. It holds an `epoch`, its `changes`, and the
+/// working `directory`.
 inline constexpr const char* final_changes_name = "changed-outputs";
 
 /// Under `--output-location local`, a node publishes its part of a store at the store's path with this and its id.
@@ -31,8 +32,11 @@ struct OutputChange {
 
   /// Unless this is 0, the only change is that the program has set the mode of the source. It includes S_IFREG.
   std::uint32_t new_mode = 0;
+
+  /// Only in the final changes: the stream position after the launch of the source.
+  std::uint64_t source_version = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputChange, path, position, source_path, source_position, short_path,
-                                                location, is_launch, new_mode)
+                                                location, is_launch, new_mode, source_version)
 
 }  // namespace reprise::files

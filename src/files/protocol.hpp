@@ -145,6 +145,7 @@ enum class Operation : std::uint8_t {
   request_remapping,
   /// The process has opened the FIFO `directories[0]`. A direct reply to Operation::open asks for this with a value.
   confirm_fifo_open,
+  report_mode,  ///< fchmod() has given `directories[0]` the mode `value`.
   /// A write to `directories[0]` has failed with the errno value `flags`.
   report_failed_write,
   /// Returns the copy of the first replaced file from index `value` on that the process may have open or mapped, and

@@ -24,15 +24,21 @@ std::pair<OutputRecord*, std::string> find_record(const Versions& versions, cons
 
 }  // namespace
 
-std::vector<files::OutputChange> read_final_changes(Disk& disk, std::span<const Path> node_directories,
-                                                    std::uint64_t min_epoch) {
+std::vector<files::OutputChange> decode_final_changes(std::span<const std::string> documents, std::uint64_t min_epoch,
+                                                      const std::string& working_directory) {
   std::vector<files::OutputChange> changes;
-  for (const Path& directory : node_directories) {
-    if (!disk.exists(directory / files::final_changes_name)) continue;
-    const nlohmann::json document = decode_message_pack(read_file(disk, directory / files::final_changes_name));
+  std::string directory;
+  for (const std::string& bytes : documents) {
+    const nlohmann::json document = decode_message_pack(bytes);
     if (document.at("epoch").get<std::uint64_t>() < min_epoch) continue;
     min_epoch = document.at("epoch");
     document.at("changes").get_to(changes);
+    directory = document.value("directory", working_directory);
+  }
+  for (files::OutputChange& change : changes) {
+    for (std::string* path : {&change.path, &change.source_path}) {
+      if (path->starts_with(directory + '/')) path->replace(0, directory.size(), working_directory);
+    }
   }
   return changes;
 }

@@ -9,9 +9,10 @@
 
 namespace reprise::output {
 
-/// Returns the changes of the last epoch from `min_epoch` on that has left some in `node_directories`.
-std::vector<files::OutputChange> read_final_changes(Disk& disk, std::span<const Path> node_directories,
-                                                    std::uint64_t min_epoch);
+/// Returns the changes of the last epoch from `min_epoch` on among `documents`, which are the contents of those files.
+/// Their paths within the working directory of rank 0 are moved to `working_directory`.
+std::vector<files::OutputChange> decode_final_changes(std::span<const std::string> documents, std::uint64_t min_epoch,
+                                                      const std::string& working_directory);
 /// `changes` has at most one entry for each path. `records` may reflect some of them already.
 void apply_final_changes(Disk& disk, std::span<const files::OutputChange> changes,
                          std::vector<storage::OutputRecord>& records);

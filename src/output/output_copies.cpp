@@ -77,6 +77,7 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     const auto file = disk.open_file(path, OpenMode::replace);
     write_blob(*file, record.content, read_blocks);
     if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
+    if (record.is_mode_explicit) mark_explicit_mode(disk, path);
     file->sync();
     file->close();
     return 1;

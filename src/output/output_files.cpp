@@ -8,6 +8,7 @@
 #include <set>
 #include <system_error>
 
+#include "files/mode_marker.hpp"
 #include "files/output_change.hpp"
 #include "files/protocol.hpp"
 #include "reprise/error.hpp"
@@ -153,11 +154,22 @@ std::uint64_t count_members(Disk& disk, const Path& directory) {
   return count;
 }
 
+void mark_explicit_mode(Disk& disk, const Path& staging_path) {
+  const Path marker = files::get_mode_marker(staging_path);
+  disk.create_directory(marker.parent_path());
+  disk.create_directory(marker);
+}
+
+bool has_explicit_mode(Disk& disk, const Path& staging_path) {
+  return disk.exists(files::get_mode_marker(staging_path));
+}
+
 void rename_output(Disk& disk, const Path& source, const Path& target) {
   if (!disk.exists(target)) return disk.rename(source, target);
   const FileStatus status = disk.get_status(source);
   const std::uint32_t replaced_mode = disk.get_status(target).mode;
-  if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode())) {
+  if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode()) &&
+      !has_explicit_mode(disk, source)) {
     disk.set_mode(source, replaced_mode);
   }
   if (!status.is_directory) return disk.rename(source, target);

@@ -271,13 +271,14 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
 
 void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try {
   Disk& disk = context_.disk;
-  if (record.is_directory() || record.mode != disk.get_default_mode()) return;
+  if (record.is_directory() || record.is_mode_explicit || record.mode != disk.get_default_mode()) return;
   const VersionPointer previous = catalog_.find_last_version(target);
   if (previous && previous->position > record.position) return;
   const auto pending =
       previous && !catalog_.is_published(*previous) ? catalog_.get_current_record(*previous) : std::nullopt;
-  if (pending && pending->mode != record.mode && pending->mode != 0) {
+  if (pending && (pending->mode != record.mode || pending->is_mode_explicit) && pending->mode != 0) {
     record.mode = pending->mode;
+    record.is_mode_explicit = pending->is_mode_explicit;
   } else if (disk.exists(target)) {
     record.mode = disk.get_status(target).mode;
   }

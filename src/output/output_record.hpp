@@ -54,6 +54,7 @@ struct OutputRecord {
   bool is_program_file = false;
   std::string mount_point{};  ///< Of the file system to which it was delivered. Empty for the root.
   std::vector<ProgramMode> program_modes{};
+  bool is_mode_explicit = false;  ///< The task has set `mode`, so it holds even if it is the default one.
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -61,7 +62,7 @@ struct OutputRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
-                    self.is_program_file, self.mount_point, self.program_modes);
+                    self.is_program_file, self.mount_point, self.program_modes, self.is_mode_explicit);
   }
 };
 

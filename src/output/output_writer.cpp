@@ -98,6 +98,7 @@ std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutpu
 
 OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& output) {
   OutputReport report{{output.final_path, output.position, output.size, output.mode, output.point_count}};
+  report.record.is_mode_explicit = output.is_mode_explicit;
   report.is_staged = output.location == Location::shared_target;
   report.is_replicated = !report.is_staged || context_.location == OutputLocation::local;
   report.written_point_count = output.written_point_count;

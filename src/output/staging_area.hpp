@@ -27,6 +27,7 @@ struct StagedOutput {
   std::uint32_t mode = 0;
   std::uint64_t written_point_count = 0;
   std::vector<std::string> member_names{};
+  bool is_mode_explicit = false;  ///< As in OutputRecord.
 };
 
 /// The files that a node's tasks are writing or have written, and that are not confirmed yet. Thread-safe.

@@ -58,7 +58,8 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           list_direct_paths(),
           agent.is_local ? nullptr : &writer_notes,
           !agent.is_local && agent.output_location == OutputLocation::local,
-          config.pin_directory};
+          config.pin_directory,
+          config.is_follower};
 }
 
 }  // namespace

@@ -286,7 +286,11 @@ int lremovexattr(const char* path, const char* name) noexcept {
                       REPRISE_NEXT(lremovexattr), path, name);
 }
 
-int fchmod(int descriptor, mode_t mode) noexcept { return change_open_file(REPRISE_NEXT(fchmod), descriptor, mode); }
+int fchmod(int descriptor, mode_t mode) noexcept {
+  if (change_open_file(REPRISE_NEXT(fchmod), descriptor, mode) != 0) return -1;
+  const ServerCall reply(Operation::report_mode, {descriptor}, 0, mode);
+  return 0;
+}
 int fchown(int descriptor, uid_t user, gid_t group) noexcept {
   return change_open_file(REPRISE_NEXT(fchown), descriptor, user, group);
 }

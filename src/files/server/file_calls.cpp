@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <random>
 
+#include "files/mode_marker.hpp"
 #include "files/process_status.hpp"
 #include "files/server/elf_files.hpp"
 
@@ -74,6 +75,20 @@ FileReply create_for_task(const FileState& file, int flags, mode_t mode, const A
   Descriptor descriptor = open_path(file.path, flags, mode & ~*access.umask);
   fchmod(descriptor.get(), mode & ~*access.umask);
   return {.descriptor = std::move(descriptor)};
+}
+
+/// A task sets the mode of the real file `path`. Has no effect unless that is in a staging directory.
+void mark_staged_mode(const FileView& view, const Path& path) {
+  const std::string directory = path.parent_path();
+  const bool is_staged = is_within(directory, get_parent_path(view.options.backup_directory) + "/staging") ||
+                         std::ranges::any_of(path.parent_path(), [](const Path& name) {
+                           return name.native().starts_with(hidden_name_prefix) && name.extension() == ".tmp";
+                         });
+  if (!is_staged || read_attributes(path).kind != FileKind::regular) return;
+  // A later epoch may have removed `directory`, which must not be created again.
+  const Path marker = get_mode_marker(path);
+  mkdir(marker.parent_path().c_str(), S_IRWXU);
+  mkdir(marker.c_str(), S_IRWXU);
 }
 
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
@@ -533,16 +548,28 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
   return descriptor;
 }
 
-std::uint64_t FileCalls::count_links(const std::string& descriptor_path) {
+const FileState* FileCalls::find_read_file(const std::string& descriptor_path) {
   const auto entry = read_files_.find(read_file_id(descriptor_path));
-  if (entry == read_files_.end()) return 0;
+  if (entry == read_files_.end()) return nullptr;
   const auto& [id, file] = *entry;
   // A restored output has another inode than its launch has written, and a later file may reuse that number.
   const bool is_same_file = file.source == FileSource::output
                                 ? read_attributes(open_path(descriptor_path, O_PATH)).modification_time ==
                                       attributes_.get_attributes(file).modification_time
                                 : file.inode == id.second;
-  return is_same_file ? copies_.count_links(file) : 0;
+  return is_same_file ? &file : nullptr;
+}
+
+std::uint64_t FileCalls::count_links(const std::string& descriptor_path) {
+  const FileState* file = find_read_file(descriptor_path);
+  return file != nullptr ? copies_.count_links(*file) : 0;
+}
+
+void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access) {
+  if (is_task(access)) return mark_staged_mode(view_, fs::read_symlink(descriptor_path));
+  if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)
+    editor_.get_output_history().record_mode(find_open_file(*file, internal_access), mode & ALLPERMS,
+                                             access.caller.position);
 }
 
 FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped) {
@@ -724,7 +751,9 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
 
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
   FileReply reply = look_up_file(path, flags, true, access);
-  if (mode != 0 && !is_task(access)) {
+  if (mode != 0 && is_task(access)) {
+    mark_staged_mode(view_, reply.text);
+  } else if (mode != 0) {
     editor_.get_output_history().record_mode(view_.resolve_path(path, should_follow(flags), internal_access),
                                              mode & ALLPERMS, access.caller.position);
   }

@@ -40,6 +40,8 @@ class FileCalls {
   FileReply traverse_tree(const std::string& path, const Access& access);
   FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
   ProgramFifos& get_fifos() { return fifos_; }
+  /// See Operation::report_mode.
+  void record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access);
   /// See Operation::count_links.
   [[nodiscard]] std::uint64_t count_links(const std::string& descriptor_path);
 
@@ -65,6 +67,8 @@ class FileCalls {
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
  private:
+  /// Returns the original or the output that the program has opened for reading as `descriptor_path`, or null.
+  const FileState* find_read_file(const std::string& descriptor_path);
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
   /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
   FileState resolve_name(const std::string& path, const Access& access);

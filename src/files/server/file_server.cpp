@@ -13,6 +13,7 @@
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/removed_originals.hpp"
 #include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
@@ -430,6 +431,7 @@ Access FileServer::describe_access(const Request& request) {
 }
 
 FileReply FileServer::handle_request(Request request) {
+  check_trial(view_, request.operation);
   apply_next_role();
   Caller& caller = request.caller;
   if (caller.can_wait) view_.issuing_pid = request.pid;
@@ -588,6 +590,10 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::confirm_fifo_open:
       calls_.get_fifos().confirm_open(read_file_id(location), request.flags, request.pid);
+      return {};
+    case Operation::report_mode:
+      outputs_.add_declared_outputs();
+      calls_.record_descriptor_mode(location, request.value, access);
       return {};
     case Operation::report_failed_write:
       if (request.flags == EIO || request.flags == EROFS) check_disk_();

@@ -10,6 +10,7 @@
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/removed_originals.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -338,7 +339,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
     }
   }
   if (!role.is_executing && access.caller.scope == Scope::program && is_input(file) &&
-      records.was_absent(path, access.caller.position)) {
+      records.was_absent(path, access.caller.position) &&
+      !(attributes.exists() && add_trial_path(*this, path, access))) {
     attributes = {};
   }
   // No output is a symbolic link. The program has put this one at its path later.

@@ -25,6 +25,7 @@ struct ViewOptions {
   WriterNotes* writer_notes = nullptr;  ///< Null if all nodes are on one machine.
   bool are_outputs_local = false;  ///< An output stays on the machine of its task, which may not be that of rank 0.
   std::string pin_directory{};     ///< Has a copy of the program's executable under its absolute path.
+  bool is_standby = false;         ///< The process has started as a follower, so a new one replaces it if it fails.
 };
 
 class ContainerMounts;
@@ -112,6 +113,7 @@ class FileView {
   std::uint64_t skipped_position = 0;  ///< The process has jumped here, and has not seen the launches before it.
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
+  std::set<std::string> trial_paths;  ///< See add_trial_path().
 
   /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
   /// The symbolic links that it follows are added to `links`.

@@ -113,6 +113,7 @@ class InputRecords {
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
+  [[nodiscard]] bool has_resumes() const { return !resumes_.empty(); }
   /// Whether the task that `epoch` has run at `position` is outside this history, since a resume has started before it.
   [[nodiscard]] bool is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const;
   /// Whether version 0.4.0 or an earlier one has run the task at `position` of this history.

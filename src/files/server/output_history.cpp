@@ -184,11 +184,15 @@ void OutputHistory::save_final_changes() const try {
   std::vector<OutputChange> changes;
   for (const auto& [path, entry] : entries_) {
     // A launch has followed that change, so the final checkpoint knows what the path holds.
-    if (!hidden_files_.contains(path)) changes.push_back(entry.change);
+    if (hidden_files_.contains(path)) continue;
+    changes.push_back(entry.change);
+    if (entry.source) changes.back().source_version = entry.source->second;
   }
-  write_file_atomically(get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
-                        encode_message_pack({{"epoch", view_.role.epoch}, {"changes", changes}}),
-                        OpenMode::replace_private);
+  write_file_atomically(
+      get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
+      encode_message_pack(
+          {{"epoch", view_.role.epoch}, {"directory", view_.options.working_directory}, {"changes", changes}}),
+      OpenMode::replace_private);
 } catch (const std::system_error&) {  // The disk is full, and only `reprise collect` needs the file.
 }
 

@@ -87,8 +87,8 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
 void TaskOutputs::add_launch_time(const OutputDeclaration& output) {
   while (!launch_times_.empty() && launch_times_.back().end_position > output.position) launch_times_.pop_back();
   if (launch_times_.size() == max_launch_time_count) launch_times_.pop_front();
-  launch_times_.push_back(
-      {output.position, output.position + std::max<std::uint64_t>(output.point_count, 1), get_coarse_file_time(), get_file_time()});
+  launch_times_.push_back({output.position, output.position + std::max<std::uint64_t>(output.point_count, 1),
+                           get_coarse_file_time(), get_file_time()});
 }
 
 void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t position) const {

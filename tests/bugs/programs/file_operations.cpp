@@ -1,4 +1,6 @@
 // Executes the file operations in its arguments, such as "out a.txt" or "mv a.txt b.txt".
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -56,6 +58,14 @@ int main(int argument_count, char** arguments) {
     if (name == "symlink") fs::create_symlink(path, other);
     if (name == "mkdir") fs::create_directories(path);
     if (name == "chmod") fs::permissions(path, fs::perms(std::stoi(other, nullptr, 8)));
+    if (name == "fchmod") {
+      const int descriptor = open(path.c_str(), O_RDONLY);
+      fchmod(descriptor, std::stoi(other, nullptr, 8));
+      close(descriptor);
+    }
+    if (name == "links") std::printf("links %s %d\n", path.c_str(), int(fs::hard_link_count(path)));
+    if (name == "load-if-present" && fs::exists(path)) run_step(0), runtime.load_fields(path, {{"level", level}});
+    if (name == "exit-if-present" && fs::exists(path)) return std::puts("found"), std::stoi(other);
     if (name == "write") std::ofstream(path) << "main " << index << '\n';
     if (name == "append") std::ofstream(path, std::ios::app) << "appended " << index << '\n';
     if (name == "size") std::printf("size %s %d\n", path.c_str(), fs::exists(path) ? int(fs::file_size(path)) : -1);
