@@ -6,8 +6,8 @@ Cases: delivery-unmounted-output-loses-copies. Suspected by a model reviewer, an
 
 **Cause.** A missing path counted as a removal by the user, which releases the copies.
 
-**Fix.** A record has the mount point of its delivery. A missing file counts as removed only while that is still a mount point.
+**Fix.** A record had the mount point of its delivery. The id of its file system has replaced that: see bug-audits-resume-on-other-hosts-drops-outputs.md.
 
 **Test.** The case.
 
-**Cost.** An optional field in each record. A bind mount within one file system is not recognized.
+**Cost.** An optional field in each record.

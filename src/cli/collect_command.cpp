@@ -248,7 +248,8 @@ class Collector {
       std::erase_if(records, [&](const OutputRecord& record) {
         return log.has_mark(record.delivery) && record.end_position == 0 && record.links.empty() &&
                !disk_.exists(record.path) && Path(record.path).has_parent_path() &&
-               disk_.exists(Path(record.path).parent_path());
+               disk_.exists(Path(record.path).parent_path()) &&
+               log.is_on_file_system(record.path, record.file_system_id);
       });
     }
   }

@@ -1,5 +1,7 @@
 #include "output/delivery_log.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <sstream>
 #include <system_error>
@@ -33,6 +35,13 @@ std::optional<storage::DeliveryMark> DeliveryLog::write_mark() {
   } catch (const std::system_error&) {
     return std::nullopt;
   }
+}
+
+std::uint64_t DeliveryLog::identify_file_system(const Path& path) const {
+  const MountIdentity mount = disk_.identify_mount(path);
+  // The token identifies its own file system, and follows a case that is moved to another one.
+  const std::string volume = mount == disk_.identify_mount(path_) ? "" : mount.volume;
+  return XXH3_64bits(volume.data(), volume.size()) | 1U;
 }
 
 }  // namespace reprise::output

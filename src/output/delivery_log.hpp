@@ -8,7 +8,7 @@ namespace reprise::output {
 
 /// Tells a delivered file that the user has removed from one that is missing because this is another disk, or an older
 /// state of it. The node's directory holds a random token and a counter, and the catalog holds their values after each
-/// file's delivery.
+/// file's delivery, and the id of its file system.
 class DeliveryLog {
  public:
   DeliveryLog(Platform& platform, const Path& node_directory);
@@ -18,6 +18,12 @@ class DeliveryLog {
   [[nodiscard]] bool has_mark(const storage::DeliveryMark& mark) const { return mark.disk_token == mark_.disk_token; }
   /// Returns a mark for the files that are durable now, or nothing if the disk is full or failing.
   std::optional<storage::DeliveryMark> write_mark();
+  /// Returns the id of the file system that has, or would have, the output `path`. It is never 0.
+  [[nodiscard]] std::uint64_t identify_file_system(const Path& path) const;
+  /// A `file_system_id` of 0 matches every file system.
+  [[nodiscard]] bool is_on_file_system(const Path& path, std::uint64_t file_system_id) const {
+    return file_system_id == 0 || file_system_id == identify_file_system(path);
+  }
 
  private:
   Disk& disk_;

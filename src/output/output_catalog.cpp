@@ -237,16 +237,16 @@ bool OutputCatalog::begin_publication(const Version& version) {
   return true;
 }
 
-void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark, const std::string& mount_point) {
+void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark, std::uint64_t file_system_id) {
   const std::scoped_lock lock(*monitor_);
   version.record.delivery = mark;
-  version.record.mount_point = mount_point;
+  version.record.file_system_id = file_system_id;
   version.is_changed = true;
 }
 
-std::string OutputCatalog::get_mount_point(const Version& version) {
+std::uint64_t OutputCatalog::get_file_system_id(const Version& version) {
   const std::scoped_lock lock(*monitor_);
-  return version.record.mount_point;
+  return version.record.file_system_id;
 }
 
 void OutputCatalog::release_copies(Version& version) {

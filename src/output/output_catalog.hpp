@@ -66,8 +66,8 @@ class OutputCatalog {
   /// Returns false if a later version of the path is published. Otherwise notes `version` as published.
   bool begin_publication(const Version& version);
   bool is_published(const Version& version);
-  void set_delivery(Version& version, const storage::DeliveryMark& mark, const std::string& mount_point);
-  std::string get_mount_point(const Version& version);
+  void set_delivery(Version& version, const storage::DeliveryMark& mark, std::uint64_t file_system_id);
+  std::uint64_t get_file_system_id(const Version& version);
   /// The next checkpoint no longer references the copies of `version`.
   void release_copies(Version& version);
   /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a

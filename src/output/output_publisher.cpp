@@ -30,17 +30,6 @@ void throw_if_superseded(OutputCatalog& catalog, const OutputCatalog::Version& v
   if (catalog.has_later_version(version)) throw Superseded{};
 }
 
-bool is_mount_point(Disk& disk, const Path& directory) {
-  return disk.exists(directory) && disk.get_status(directory).device != disk.get_status(directory.parent_path()).device;
-}
-
-std::string find_mount_point(Disk& disk, Path directory) try {
-  while (directory.has_relative_path() && !is_mount_point(disk, directory)) directory = directory.parent_path();
-  return directory.has_relative_path() ? directory.native() : "";
-} catch (const std::system_error&) {  // The program has just removed the directory.
-  return "";
-}
-
 void merge_part(OutputReport& merged, OutputReport part) {
   merged.is_staged &= part.is_staged;
   merged.is_replicated &= part.is_replicated;
@@ -197,7 +186,8 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   if (!record) return deliver_if_overtaken(version);
   Disk& disk = context_.disk;
   const Path& target = version->target;
-  const bool is_delivered = !record->delivery.disk_token.empty();
+  const bool is_delivered =
+      !record->delivery.disk_token.empty() && log_.is_on_file_system(target, record->file_system_id);
   bool is_intact = false;
   retry_while_full(store, record->path, [&] {
     if (!disk.exists(target)) {
@@ -446,12 +436,12 @@ void OutputPublisher::sync_outputs() {
   // The copies of a file on this machine's own disk protect it from the loss of the machine, until the run ends.
   const bool needs_mark = std::ranges::any_of(versions, [](const auto& entry) { return entry.second; });
   const std::optional<DeliveryMark> mark = needs_mark ? log_.write_mark() : std::nullopt;
-  std::map<Path, std::string> mount_points;  // By directory.
+  std::map<Path, std::uint64_t> file_system_ids;  // By directory.
   for (const auto& [version, should_keep_copies] : versions) {
     if (!should_keep_copies) catalog_.release_copies(*version);
     if (!should_keep_copies || !mark) continue;
-    const auto [entry, is_new] = mount_points.try_emplace(version->target.parent_path());
-    if (is_new) entry->second = find_mount_point(context_.disk, entry->first);
+    const auto [entry, is_new] = file_system_ids.try_emplace(version->target.parent_path());
+    if (is_new) entry->second = log_.identify_file_system(version->target);
     catalog_.set_delivery(*version, *mark, entry->second);
   }
 }
@@ -461,11 +451,9 @@ void OutputPublisher::release_removed_files() {
   apply_program_changes();
   const auto is_removed = [this](const VersionPointer& version) {
     try {
-      if (context_.disk.exists(version->target) || catalog_.has_later_version(*version)) return false;
-      const std::string mount_point = catalog_.get_mount_point(*version);
-      // A case that has been moved is no longer below it.
-      return !files::is_within(version->target.native(), mount_point) || mount_point.empty() ||
-             is_mount_point(context_.disk, mount_point);
+      const std::uint64_t file_system_id = catalog_.get_file_system_id(*version);  // A delivery may change it.
+      return !context_.disk.exists(version->target) && !catalog_.has_later_version(*version) &&
+             log_.is_on_file_system(version->target, file_system_id);
     } catch (const std::system_error&) {
       return false;
     }

@@ -52,7 +52,7 @@ struct OutputRecord {
   std::vector<OutputLink> links{};
   /// It has no content: the program has changed `path`, and the launch at `position` has not replaced that file.
   bool is_program_file = false;
-  std::string mount_point{};  ///< Of the file system to which it was delivered. Empty for the root.
+  std::uint64_t file_system_id = 0;  ///< Of its delivery, from DeliveryLog. 0 in a record of version 0.4.0.
   std::vector<ProgramMode> program_modes{};
   bool is_mode_explicit = false;  ///< The task has set `mode`, so it holds even if it is the default one.
 
@@ -62,7 +62,7 @@ struct OutputRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
-                    self.is_program_file, self.mount_point, self.program_modes, self.is_mode_explicit);
+                    self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit);
   }
 };
 

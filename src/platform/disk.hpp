@@ -46,6 +46,12 @@ struct FileStatus {
   std::uint64_t link_count = 1;
 };
 
+struct MountIdentity {
+  std::string mount_point;
+  std::string volume;  ///< Differs between machines, and after the file system has been created again.
+  bool operator==(const MountIdentity&) const = default;
+};
+
 enum class OpenMode {
   read,
   update,          ///< Read and write. Creates the file if it is missing.
@@ -68,6 +74,8 @@ class Disk {
   virtual Path resolve_path(const Path& path) { return ("/" / path).lexically_normal(); }
   /// Follows symbolic links.
   virtual FileStatus get_status(const Path& path) = 0;
+  /// Returns the mount of `path`, or of its nearest existing ancestor.
+  virtual MountIdentity identify_mount(const Path& /*path*/) { return {}; }
   virtual void set_mode(const Path& /*path*/, std::uint32_t /*mode*/) {}
   /// The mode that the umask gives a new file.
   virtual std::uint32_t get_default_mode() { return 0; }

@@ -1,5 +1,8 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -87,6 +90,30 @@ class SystemDisk final : public Disk {
 
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
+  MountIdentity identify_mount(const Path& path) override {
+    Path directory = resolve_path(path);
+    struct statx status {};
+    const auto read_status = [](const Path& entry, struct statx& result) {
+      return statx(AT_FDCWD, entry.c_str(), 0, STATX_BTIME | STATX_MNT_ID, &result) == 0;
+    };
+    while (!read_status(directory, status) && directory.has_relative_path()) directory = directory.parent_path();
+    const auto get_mount = [](const struct statx& entry) {
+      return std::tuple(entry.stx_dev_major, entry.stx_dev_minor, entry.stx_mnt_id);
+    };
+    struct statx parent_status {};
+    while (directory.has_relative_path() && read_status(directory.parent_path(), parent_status) &&
+           get_mount(parent_status) == get_mount(status)) {
+      directory = directory.parent_path();
+      status = parent_status;
+    }
+    // XFS has the device number as its id, and machines of one image have equal ids and creation times.
+    struct statvfs volume {};
+    statvfs(directory.c_str(), &volume);
+    utsname machine{};
+    uname(&machine);
+    return {directory, fmt::format("{} {} {}.{}", static_cast<const char*>(machine.nodename), volume.f_fsid,
+                                   status.stx_btime.tv_sec, status.stx_btime.tv_nsec)};
+  }
   Path resolve_path(const Path& path) override {
     Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(get_base_directory() / path));
     // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
