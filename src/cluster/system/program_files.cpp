@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr NodeId max_explaining_node_count = 2;
+constexpr const char* input_log_directory_name = "read-inputs";
 
 /// The server of the agent's last program that has executed tasks, or else of any that has ended.
 std::shared_ptr<files::FileServer> final_server;
@@ -46,6 +47,17 @@ std::vector<std::string> list_direct_paths() {
   return paths;
 }
 
+files::InputLog::Options create_input_log_options(const AgentConfig& agent, const ProgramConfig& config) {
+  const Path node_directory = get_node_directory(agent);
+  const Path relative_path = Path(input_log_directory_name) / fmt::format("{:016x}", config.invocation_id);
+  files::InputLog::Options options{node_directory / relative_path, {node_directory / relative_path}};
+  for (NodeId id = 0; agent.is_local && id < agent.nodes.size(); ++id) {
+    if (id != agent.id)
+      options.readable_directories.push_back(node_directory.parent_path() / fmt::format("node-{}", id) / relative_path);
+  }
+  return options;
+}
+
 files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramConfig& config,
                                        files::WriterNotes& writer_notes) {
   static std::atomic<std::uint64_t> program_count = 0;
@@ -59,7 +71,8 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           agent.is_local ? nullptr : &writer_notes,
           !agent.is_local && agent.output_location == OutputLocation::local,
           config.pin_directory,
-          config.is_follower};
+          config.is_follower,
+          create_input_log_options(agent, config)};
 }
 
 }  // namespace
@@ -159,6 +172,7 @@ std::vector<std::string> finish_program_files(const AgentConfig& agent, const Ou
   const std::scoped_lock lock(final_server_mutex);
   if (final_server && outcome.epoch != 0) final_server->finish_run(outcome.epoch, outcome.exit_status == 0);
   std::error_code ignored;
+  remove_all(get_node_directory(agent) / input_log_directory_name, ignored);
   std::vector messages{files::prune_backups(get_backup_directory(agent), fs::current_path(ignored))};
   if (const std::string path = final_server ? final_server->get_uncertain_path() : "";
       !path.empty() && agent.id < max_explaining_node_count &&

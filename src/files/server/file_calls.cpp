@@ -200,6 +200,7 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
     return reply_directly(file);
   }
   editor_.forget_absence(file.path);
+  view_.records.record_task_change(file.first_path);
   const bool has_later_change = view_.states_for_tasks.contains(file.path) && !file.exists() &&
                                 change != view_.changes.end() && change->second.kind != FileKind::absent;
   if (is_removal) {

@@ -830,6 +830,7 @@ FileReply FileServer::start_execution(const Request& request) try {
                              (view_.role.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
                              view_.role.are_outputs_synchronous;
   if (view_.role.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
+  if (!view_.role.is_executing) view_.records.start_execution();
   if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
   if (view_.role.has_rank_zero && !view_.usages.empty()) {
     copies_.verify_prefixes();

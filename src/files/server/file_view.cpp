@@ -78,7 +78,7 @@ FileView::FileView(ViewOptions view_options, Counters& counters)
       journal(options.journal_parent_directory, options.history_id, options.working_directory,
               std::bind_front(&FileView::remove_temporary_file, this)),
       records(journal, role, options.working_directory, counters.record_count,
-              std::bind_front(&FileView::find_original, this), options.writer_notes != nullptr),
+              std::bind_front(&FileView::find_original, this), options.writer_notes != nullptr, options.input_log),
       output_requests(counters) {}
 
 std::string FileView::get_note_name(std::string_view kind, const std::string& path) const {

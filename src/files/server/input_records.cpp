@@ -58,13 +58,14 @@ bool has_used_outputs(std::string_view bytes) { return decode_document(bytes).co
 
 InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
                            std::atomic<std::uint64_t>& record_count, OriginalLookup find_original,
-                           bool has_other_machines)
+                           bool has_other_machines, InputLog::Options log_options)
     : journal_(journal),
       role_(role),
       working_directory_(std::move(working_directory)),
       record_count_(record_count),
       find_original_(std::move(find_original)),
-      has_other_machines_(has_other_machines) {
+      has_other_machines_(has_other_machines),
+      log_(std::move(log_options), role) {
   ++record_count_;  // Every checkpoint has the working directory.
 }
 
@@ -98,6 +99,9 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
   record.has_appeared = record.is_absent() && record.is_present();
   record.fingerprint.token = journal_.get_token();
   verify_record(path, record);
+  // Until exclude_executable(), `path` may be the executable.
+  if (role_.is_executing && !executable_path_.empty()) verify_logged_read(path, record);
+  if (role_.is_executing && record.is_read() && !own_records_[path].is_read()) log_.add_read(path, record.fingerprint);
   own_records_[path] = record;
   // Machines may differ in the files that the program only finds, such as the output of an earlier run.
   if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
@@ -107,9 +111,23 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
 
 void InputRecords::exclude_executable(const std::string& path) {
   executable_path_ = path;
-  if (!own_records_.contains(path) || own_records_.at(path).is_declared) return;
-  unsent_paths_.erase(path);
-  own_records_.erase(path);
+  if (own_records_.contains(path) && !own_records_.at(path).is_declared) {
+    unsent_paths_.erase(path);
+    own_records_.erase(path);
+  }
+  if (!role_.is_executing) return;
+  for (const auto& [input_path, record] : own_records_) verify_logged_read(input_path, record);
+}
+
+void InputRecords::record_task_change(const std::string& path) {
+  if (own_records_.contains(path) && paths_changed_by_tasks_.insert(path).second) log_.exclude_path(path);
+}
+
+void InputRecords::start_execution() {
+  for (const auto& [path, record] : own_records_) {
+    verify_logged_read(path, record);
+    if (record.is_read()) log_.add_read(path, record.fingerprint);
+  }
 }
 
 void InputRecords::forget_lookup(const std::string& path) {
@@ -132,12 +150,29 @@ void InputRecords::verify_record(const std::string& path, const InputRecord& rec
     refuse_input(path, known, "it is missing");
   if (!record.is_absent() && was_absent(path, record.present_position) && (record.is_read() || is_same_file_system))
     refuse_input(path, known, "it exists, and did not when the run first looked for it");
-  if (!record.is_read() || !known.is_read()) return;
+  if (record.is_read() && known.is_read()) verify_fingerprint(path, record, known, is_resume_);
+}
+
+void InputRecords::verify_logged_read(const std::string& path, const InputRecord& record) {
+  // The records of an earlier invocation accept changes, but only those made before this one has read the file.
+  if (const auto known = known_records_.find(path);
+      known != known_records_.end() && known->second.is_read() && (!is_resume_ || !record.is_read()))
+    return;
+  const std::optional<Fingerprint> fingerprint = log_.find_read(path);
+  if (!fingerprint) return;
+  InputRecord logged{.fingerprint = *fingerprint, .is_declared = record.is_declared};
+  if (record.is_absent() && !record.is_present()) refuse_input(path, logged, "it is missing");
+  if (record.is_read()) verify_fingerprint(path, record, logged, false);
+}
+
+void InputRecords::verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known,
+                                      bool may_have_grown) {
+  const bool is_same_file_system = known.fingerprint.token == record.fingerprint.token;
   if (has_equal_content(record.fingerprint, known.fingerprint) &&
       (!is_same_file_system || record.fingerprint.modification_time == known.fingerprint.modification_time)) {
     return;
   }
-  verify_content(find_original_(path), known, is_resume_);
+  verify_content(find_original_(path), known, may_have_grown);
   if (!has_equal_content(record.fingerprint, known.fingerprint)) refuse_input(path, known, "its content differs");
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "files/server/content_hashes.hpp"
+#include "files/server/input_log.hpp"
 #include "files/server/whole_file_hasher.hpp"
 
 namespace reprise::files {
@@ -66,8 +67,8 @@ std::vector<Resume> list_resumes(std::string_view bytes);
 /// Whether the encoded records of a checkpoint follow a call of record_output_use().
 bool has_used_outputs(std::string_view bytes);
 
-/// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
-/// difference throws ChangedInputError. docs/checkpoint-format.md describes the encoding.
+/// Records the inputs of one process, and compares them with those of the checkpoint, of earlier epochs and of the
+/// other nodes. A difference throws ChangedInputError. docs/checkpoint-format.md describes the encoding.
 class InputRecords {
  public:
   /// Returns the original at a path, even if the run has replaced it since.
@@ -75,7 +76,8 @@ class InputRecords {
 
   /// With `has_other_machines`, a large file on a local disk is hashed as a whole.
   InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
-               std::atomic<std::uint64_t>& record_count, OriginalLookup find_original, bool has_other_machines = false);
+               std::atomic<std::uint64_t>& record_count, OriginalLookup find_original, bool has_other_machines = false,
+               InputLog::Options log_options = {});
 
   void record_lookup(const FileState& file, std::uint64_t position);
   void record_read(const FileState& file, std::uint64_t position, bool is_declared);
@@ -83,6 +85,10 @@ class InputRecords {
   void accept_change(const std::string& path) { accepted_paths_.insert(path); }
   /// The executable of the runtime's process is no input, because ProgramIdentity compares and pins it.
   void exclude_executable(const std::string& path);
+  /// A task changes or removes `path`.
+  void record_task_change(const std::string& path);
+  /// Call at the end of a fast-forward.
+  void start_execution();
   /// Forgets a look-up that no checkpoint has yet, because the journal keeps its answer.
   void forget_lookup(const std::string& path);
   /// Whether the run that saved the checkpoint had found no file at `path` up to `position`.
@@ -126,6 +132,8 @@ class InputRecords {
   /// Repeats the known records of files outside the working directory for the paths to which they may have moved.
   void add_moved_records();
   void verify_record(const std::string& path, const InputRecord& record);
+  void verify_logged_read(const std::string& path, const InputRecord& record);
+  void verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known, bool may_have_grown);
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
   void verify_content(const FileState& file, InputRecord& known, bool may_have_grown);
   [[noreturn]] void refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const;
@@ -138,6 +146,7 @@ class InputRecords {
   std::atomic<std::uint64_t>& record_count_;
   const OriginalLookup find_original_;
   const bool has_other_machines_;
+  InputLog log_;
   ContentHashes hashes_{journal_};
   WholeFileHasher whole_file_hasher_{journal_};
   std::map<std::string, WholeFileHasher::Hash> pending_hashes_;  ///< Of `own_records_`.
@@ -146,6 +155,7 @@ class InputRecords {
   WriterRecords writer_records_;
   std::set<std::string> unsent_paths_;
   std::set<std::string> accepted_paths_;
+  std::set<std::string> paths_changed_by_tasks_;
   std::set<std::string> read_paths_;  ///< By an earlier invocation, even if their changes are accepted.
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.

@@ -1,0 +1,19 @@
+# A recovery read an edited input that no checkpoint had yet
+
+Cases: core-recovery-reads-edited-input, and core-recovery-accepts-own-changes for the changes that must not be refused. Found by a regression check, which
+failed once on an overloaded machine. 0.4.0 has it too.
+
+**Symptom.** A parameter file was edited during a run, and a node crashed. The lines before the crash had the old value and the rest the new one, with status 0.
+
+**Cause.** Only checkpoints recorded inputs, and the load had delayed the first one. With `--checkpoint-interval 0` it shows every time. The same holds for any
+file that is first read after the last checkpoint.
+
+**Fix.** Each node appends the fingerprints of its inputs to `read-inputs/`. A later epoch of the same command compares what it reads, or misses, with its own
+node's log, and in a local run with those of all nodes. It stops and names the file, as it does after a checkpoint. The executable is pinned, and a
+file that a task changes without declaring it is no input, so neither is compared.
+
+**Rejected.** Records in the agent's memory: the killed agent may be the only one whose task has read the file.
+
+**Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that was absent and now exists; a power loss, since the log is not synced.
+
+**Cost.** One `write` for each input. A recovery after such an edit now stops even if the edit does not affect the result.

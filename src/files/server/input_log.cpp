@@ -1,0 +1,55 @@
+#include "files/server/input_log.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace reprise::files {
+
+namespace fs = std::filesystem;
+
+void InputLog::append_entry(const std::string& path, const std::optional<Fingerprint>& fingerprint) {
+  if (std::exchange(file_epoch_, role_.epoch) != role_.epoch && !options_.directory.empty()) {
+    std::error_code ignored;
+    fs::create_directories(options_.directory, ignored);
+    file_ = Descriptor(open(fmt::format("{}/{}", options_.directory, role_.epoch).c_str(),
+                            O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  }
+  const Fingerprint value = fingerprint.value_or(Fingerprint{});
+  const std::string entry = fmt::format("{:d} {} {} {} {} {}{}", fingerprint.has_value(), value.size, value.hash,
+                                        value.modification_time, value.token, path, '\0');
+  if (write(file_.get(), entry.data(), entry.size()) != std::ssize(entry)) file_ = Descriptor();
+}
+
+void InputLog::load_entries(const std::string& log_path) {
+  std::ifstream stream(log_path);
+  bool is_read = false;
+  Fingerprint value;
+  std::string path;
+  while (stream >> is_read >> value.size >> value.hash >> value.modification_time >> value.token &&
+         std::getline(stream.ignore(), path, '\0').good()) {
+    if (is_read) {
+      earlier_reads_.try_emplace(path, value);
+    } else {
+      earlier_reads_[path].reset();
+    }
+  }
+}
+
+std::optional<Fingerprint> InputLog::find_read(const std::string& path) {
+  if (std::exchange(end_epoch_, role_.epoch) != role_.epoch) {
+    for (const std::string& directory : options_.readable_directories) {
+      std::error_code error;
+      for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+        if (std::strtoull(entry->path().filename().c_str(), nullptr, 10) < end_epoch_) load_entries(entry->path());
+      }
+    }
+  }
+  const auto entry = earlier_reads_.find(path);
+  return entry == earlier_reads_.end() ? std::nullopt : entry->second;
+}
+
+}  // namespace reprise::files
