@@ -14,6 +14,7 @@ StoredState decode_state(const std::optional<std::string>& body) {
   const nlohmann::json fields = decode_message_pack(*body);
   state.run = fields.at("history");
   state.commands = fields.at("history").value("commands", RunCommands{});
+  state.superseding_epoch = fields.at("history").value("superseding_epoch", std::uint64_t{0});
   state.has_rank_zero = fields.at("rank") == 0;
   state.are_outputs_local = fields.value("are_outputs_local", nlohmann::json()) == true;
   state.promised_epoch = fields.at("promised_epoch");
@@ -62,9 +63,14 @@ StoredState select_stored_state(std::span<const StoredState> states) {
   std::ranges::transform(states, identities.begin(), &StoredState::get_identity);
   const RunSelection selection = select_run(identities);
   if (!selection.conflict.empty()) throw Error(selection.conflict);
+  std::uint64_t superseding_epoch = 0;
+  for (const StoredState& state : states) {
+    if (selection.contains(state.get_identity()))
+      superseding_epoch = std::max(superseding_epoch, state.superseding_epoch);
+  }
   StoredState newest;
   for (const StoredState& state : states) {
-    if (!selection.contains(state.get_identity())) continue;
+    if (!selection.contains(state.get_identity()) || state.last_epoch < superseding_epoch) continue;
     if (newest.record.empty() ||
         (!state.record.empty() && state.record != newest.record &&
          is_newer(decode_commit_record(state.record).value(), decode_commit_record(newest.record).value())))

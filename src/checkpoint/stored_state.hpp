@@ -15,14 +15,15 @@ struct StoredState {
   std::string record;  ///< From encode_commit_record(), or empty.
   std::uint64_t last_epoch = 0;
   std::uint64_t promised_epoch = 0;
-  RunCommands commands;            ///< Up to `last_epoch`.
-  bool has_rank_zero = false;      ///< In `last_epoch`.
-  bool are_outputs_local = false;  ///< In `last_epoch`. Also false in a state of 0.4.0, which does not record it.
+  std::uint64_t superseding_epoch = 0;  ///< The record of a state with an earlier `last_epoch` is abandoned.
+  RunCommands commands;                 ///< Up to `last_epoch`.
+  bool has_rank_zero = false;           ///< In `last_epoch`.
+  bool are_outputs_local = false;       ///< In `last_epoch`. Also false in a state of 0.4.0, which does not record it.
 
   [[nodiscard]] StateIdentity get_identity() const { return {node, &run, lineage ? &*lineage : nullptr, last_epoch}; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, record, last_epoch, promised_epoch,
-                                   commands, has_rank_zero, are_outputs_local)
+                                   superseding_epoch, commands, has_rank_zero, are_outputs_local)
 
 /// The state in the directory of `node`. Its run id is empty if there is none. Throws Error if it is unreadable.
 StoredState read_stored_state(Disk& disk, const Path& node_directory, std::uint32_t node = 0);

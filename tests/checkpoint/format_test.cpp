@@ -3,6 +3,7 @@
 
 #include "checkpoint/format.hpp"
 #include "checkpoint/simulated_run.hpp"
+#include "checkpoint/stored_state.hpp"
 #include "reprise/error.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -62,6 +63,19 @@ TEST(CommitRecordTest, UnknownVersionIsAnErrorRatherThanCorruption) {
   fields["checksum"] = checksum;
   EXPECT_THAT([&] { decode_commit_record(fields.dump()); },
               ::testing::ThrowsMessage<Error>(::testing::HasSubstr("format_version 99")));
+}
+
+TEST(StoredStateTest, ARecordThatALaterEpochHasAbandonedIsNotSelected) {
+  std::array<storage::StoredState, 3> states;
+  for (std::uint32_t node = 0; node < states.size(); ++node) {
+    states[node].node = node;
+    states[node].run.run_id = "run";
+    states[node].last_epoch = node == 0 ? 3 : 4;
+  }
+  states[0].record = encode_commit_record(create_record());
+  EXPECT_EQ(storage::select_stored_state(states).record, states[0].record);
+  states[1].superseding_epoch = 4;
+  EXPECT_EQ(storage::select_stored_state(states).record, "");
 }
 
 // The fixture is step 3 of the default Workload, written by three nodes in epoch 1. Never regenerate it.
