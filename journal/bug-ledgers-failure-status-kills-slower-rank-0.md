@@ -11,7 +11,7 @@ or the run is stopping.
 
 **Cost.** A failure of one node after its `Runtime` is reported when rank 0 ends.
 
-**Limit.** After an exit before the end of the `Runtime`, the wait lasts at most 30 s. A node retries a refused connection for ever, so nothing else shows that it needs the exited one.
+**Limit.** After an exit before the end of the `Runtime`, the wait lasts at most 30 s. See also [bug-exits-early-exit-waits-30-seconds.md](bug-exits-early-exit-waits-30-seconds.md).
 
 **Mistakes of the first fix,** found by CI (TaskCrash.ExitInATaskIsNamedAndKeepsItsStatus and two tests of Fortran). `needs_abort` was not serialized, so
 a task's `exit()` on another rank hung the run. It would also have waited those 30 s; the process now reports such an exit.

@@ -245,8 +245,7 @@ class Agent {
                            !outcome.run_id.empty() && outcome.run_id == node_.state.history.run_id &&
                            outcome.epoch == node_.state.command_end.epoch;
     if (is_repeat) return node_.peers.send(peer, OutcomeAck{{config_.id}});
-    if (outcome.epoch < node_.state.last_epoch && node_.is_current)
-      return node_.peers.send(peer, OutcomeAck{{config_.id}});
+    if (outcome.epoch < node_.state.last_epoch && node_.is_current) return node_.peers.send(peer, OutcomeAck{});
     begin_shutdown(outcome, {peer});
   }
 

@@ -56,9 +56,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time, has_checkpoints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
-                                   has_runtime, has_exit_without_runtime, has_stopped, needs_abort, terminating_count,
-                                   failed_metadata_store_members, storage_status, storage_progress, is_all_standing_by,
-                                   standby_state)
+                                   has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
+                                   terminating_count, failed_metadata_store_members, storage_status, storage_progress,
+                                   is_all_standing_by, standby_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)

@@ -161,11 +161,14 @@ void Coordinator::check_end(const SubtreeState& total) {
   const SubtreeProgress& progress = total.progress;
   std::optional<Outcome> outcome = program_.get_error();
   const bool is_runtime_missing = progress.has_runtime && progress.has_exit_without_runtime;
+  const Duration abort_time =
+      relayed_error_ ? relayed_error_->second + node_.config.failure_timeout / 4 : Duration::max();
+  const bool needs_exited_node = progress.has_early_exit && program_.is_stalled_after(abort_time);
   // The same error usually reaches rank 0, whose output and files are the only ones that count.
-  const bool awaits_program =
-      !program_.has_exited() && !progress.needs_abort && !is_runtime_missing && !state_.is_stopping;
+  const bool awaits_program = !program_.has_exited() && !progress.needs_abort && !needs_exited_node &&
+                              !is_runtime_missing && !state_.is_stopping;
   if (!outcome && relayed_error_ && !awaits_program && !program_.is_script_finishing() &&
-      node_.get_time() - relayed_error_->second > node_.config.failure_timeout / 4) {
+      node_.get_time() > abort_time) {
     outcome = relayed_error_->first;
   }
   if (!outcome && !relayed_error_ && is_runtime_missing) {

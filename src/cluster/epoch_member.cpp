@@ -32,6 +32,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.is_all_exited &= other.is_all_exited;
   progress.has_runtime |= other.has_runtime;
   progress.has_exit_without_runtime |= other.has_exit_without_runtime;
+  progress.has_early_exit |= other.has_early_exit;
   progress.has_stopped |= other.has_stopped;
   progress.needs_abort |= other.needs_abort;
   progress.terminating_count += other.terminating_count;

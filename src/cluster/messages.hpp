@@ -198,6 +198,8 @@ struct Outcome {
   RunReport report;
   std::vector<Recovery> recoveries;
   std::string run_id{};  ///< Set if the program has run.
+  /// The program has succeeded, but other nodes may be repeating its work, and need the run's files. It is not sent.
+  bool is_unconfirmed = false;
 };
 
 // Election
@@ -339,6 +341,7 @@ struct SubtreeProgress {
   bool is_all_exited = false;
   bool has_runtime = false;  ///< Some program has created its Runtime.
   bool has_exit_without_runtime = false;
+  bool has_early_exit = false;  ///< Some program has failed before the end of its Runtime.
   bool has_stopped = false;
   bool needs_abort = false;  ///< See ProgramMonitor::needs_abort().
   bool is_all_standing_by = false;
@@ -375,7 +378,8 @@ struct FileNotes {
 // After an Outcome
 
 struct OutcomeAck {
-  std::set<NodeId> nodes;  ///< The sender, and the agents that have acknowledged the outcome to it.
+  /// The sender, and the agents that have acknowledged the outcome to it. Empty if the sender has had a later epoch.
+  std::set<NodeId> nodes;
 };
 /// Lets an agent that has the Outcome exit.
 struct OutcomeRelease {

@@ -25,7 +25,7 @@ bool has_later_checkpoint(const storage::StoredState& state, storage::ReleasePoi
 
 void clean_up_outputs(Disk& disk, const AgentConfig& config, const Outcome& outcome) {
   output::remove_listed_directories(disk, config.directory, outcome.epoch + 1);
-  if (outcome.exit_status != 0 || config.output_location == OutputLocation::local) return;
+  if (outcome.exit_status != 0 || outcome.is_unconfirmed || config.output_location == OutputLocation::local) return;
   try {
     // A node with the disk of another run may hear the outcome before it has joined.
     const storage::StoredState state = storage::read_stored_state(disk, config.directory);

@@ -91,6 +91,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
   has_runtime_ = true;
   if (const auto* report = std::get_if<NodeReport>(&message)) {
     report_ = *report;
+    report_time_ = node_.get_time();
     is_running_ = !report->is_fast_forwarding;
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;
@@ -282,6 +283,7 @@ void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
   progress.is_all_running = is_running_ || progress.is_all_exited;
   progress.has_runtime = has_runtime_;
   progress.has_exit_without_runtime = exit_ && !failure_ && !has_runtime_;
+  progress.has_early_exit = error_ && !report_.is_final;
   progress.needs_abort = needs_abort();
   progress.has_stopped = is_stopped_;
   progress.is_all_standing_by = standby_position_.has_value();

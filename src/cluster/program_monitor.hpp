@@ -35,6 +35,8 @@ class ProgramMonitor {
   /// Whether the program has exited by itself, and its script or a background process is still running.
   [[nodiscard]] bool is_script_finishing() const { return !exit_ && own_exit_; }
   [[nodiscard]] bool has_exited() const { return exit_.has_value(); }
+  /// Whether the program was idle in a call of its Runtime after `time`. It sends no report outside such calls.
+  [[nodiscard]] bool is_stalled_after(Duration time) const { return report_.is_stalled && report_time_ > time; }
   /// Set if the epoch must end.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set if the run must end with an error.
@@ -65,6 +67,7 @@ class ProgramMonitor {
   int pid_ = 0;
   ProgramCommand command_;
   NodeReport report_;
+  Duration report_time_{0};
   std::optional<ProgramExit> exit_;
   std::optional<OwnExit> own_exit_;
   bool has_runtime_ = false;

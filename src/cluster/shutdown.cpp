@@ -45,13 +45,15 @@ void Shutdown::send_outcome(const std::vector<NodeId>& peers) {
 
 void Shutdown::handle_message(NodeId peer, const Message& message) {
   if (std::holds_alternative<Join>(message) || std::holds_alternative<Probe>(message)) send_outcome({peer});
-  if (std::holds_alternative<Outcome>(message)) node_.peers.send(peer, acknowledgement_);
+  if (const auto* outcome = std::get_if<Outcome>(&message))
+    node_.peers.send(peer, outcome->epoch < outcome_.epoch ? OutcomeAck{} : acknowledgement_);
   if (const auto* release = std::get_if<OutcomeRelease>(&message)) {
     is_released_ = true;
     is_unconfirmed_ = release->is_unconfirmed;
   }
   if (const auto* acknowledgement = std::get_if<OutcomeAck>(&message)) {
     awaited_children_.erase(peer);
+    pending_outcome_acks_.erase(peer);
     for (const NodeId node : acknowledgement->nodes) {
       pending_outcome_acks_.erase(node);
       acknowledgement_.nodes.insert(node);
@@ -85,8 +87,9 @@ bool Shutdown::process_events() {
 
 Outcome Shutdown::get_outcome() const {
   Outcome outcome = outcome_;
+  outcome.is_unconfirmed = outcome.exit_status == 0 && is_unconfirmed_;
   // A launcher sees the start of a later epoch itself.
-  if (outcome.exit_status != 0 || !is_unconfirmed_ || node_.config.has_launcher) return outcome;
+  if (!outcome.is_unconfirmed || node_.config.has_launcher) return outcome;
   outcome.exit_status = stopped_exit_status;
   outcome.is_stopped = true;
   outcome.message =

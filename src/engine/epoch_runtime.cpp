@@ -81,6 +81,7 @@ void EpochRuntime::drain_messages(Duration timeout) {
 }
 
 void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
+  stream_.report.is_stalled = idle_duration >= stream_.context.options.stall_report_interval / 2;
   if (is_interruptible_ && stream_.context.supervisor && stream_.context.supervisor->is_demoted())
     throw EpochInterruption{};
   checkpointer_.on_tick();

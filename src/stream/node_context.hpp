@@ -76,6 +76,7 @@ struct NodeReport {
   std::uint64_t peak_rss_bytes = 0;  ///< Of the process. Its link to the agent sets this.
   Duration restart_time{0};          ///< How long a new process would take to get here: its set-up and fast-forward.
   bool is_fast_forwarding = false;
+  bool is_stalled = false;    ///< The runtime has been idle for half of `stall_report_interval`.
   bool is_finishing = false;  ///< The program has called finish().
   bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
 };

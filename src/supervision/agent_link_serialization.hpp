@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
                                    mismatch_count, boundary_digest, is_fast_forwarding, is_final, is_finishing,
-                                   field_bytes, restart_time, peak_rss_bytes)
+                                   is_stalled, field_bytes, restart_time, peak_rss_bytes)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }

@@ -264,7 +264,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome = run_agent(get_system_platform(), agent, host);
     const bool is_refused = outcome.epoch == 0 && !outcome.is_stopped;
     if (outcome.epoch != 0 || (is_refused && !agent.has_crashed)) write_exit_marker(agent);
-    if (outcome.epoch != 0) remove_pinned_code(agent);
+    if (outcome.epoch != 0 && !outcome.is_unconfirmed) remove_pinned_code(agent);
     wait_for_program_files(agent, host, outcome);
   } catch (const std::exception& error) {
     outcome.exit_status = 1;
