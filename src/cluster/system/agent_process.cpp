@@ -256,13 +256,14 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
-  prepare_program_files(config.agent);
+  const bool has_linked_journal = prepare_program_files(config.agent);
   SystemHost host(config, deliver_event, delete_earlier_run);
   Outcome outcome;
+  bool is_refused = false;
   try {
     const AgentConfig agent = complete_config(config);
     outcome = run_agent(get_system_platform(), agent, host);
-    const bool is_refused = outcome.epoch == 0 && !outcome.is_stopped;
+    is_refused = outcome.epoch == 0 && !outcome.is_stopped;
     if (outcome.epoch != 0 || (is_refused && !agent.has_crashed)) write_exit_marker(agent);
     if (outcome.epoch != 0 && !outcome.is_unconfirmed) remove_pinned_code(agent);
     wait_for_program_files(agent, host, outcome);
@@ -274,7 +275,8 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   try {
     remove_etcd_files(config.agent.directory);
     clean_up_outputs(get_system_disk(), config.agent, outcome);
-    clean_up_program_files(config.agent);
+    // The run may continue without a node that leaves or is refused.
+    clean_up_program_files(config.agent, outcome.epoch != 0 || (is_refused && has_linked_journal));
   } catch (const std::exception& error) {
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + " cannot clean up: " + error.what()});
   }

@@ -162,10 +162,10 @@ std::uint64_t read_journal_epoch(const AgentConfig& agent) {
   return journal.read_last_epoch();
 }
 
-void prepare_program_files(const AgentConfig& agent) {
+bool prepare_program_files(const AgentConfig& agent) {
   std::error_code ignored;
   remove_all(get_private_parent_directory(agent), ignored);
-  files::link_journals(get_journal_parent_directory(agent), fs::current_path(ignored));
+  return files::link_journals(get_journal_parent_directory(agent), fs::current_path(ignored));
 }
 
 std::vector<std::string> finish_program_files(const AgentConfig& agent, const Outcome& outcome) {
@@ -184,10 +184,10 @@ std::vector<std::string> finish_program_files(const AgentConfig& agent, const Ou
   return messages;
 }
 
-void clean_up_program_files(const AgentConfig& agent) {
+void clean_up_program_files(const AgentConfig& agent, bool should_unlink_journal) {
   std::error_code ignored;
   remove_all(get_private_parent_directory(agent), ignored);
-  files::unlink_journals(get_journal_parent_directory(agent), fs::current_path(ignored));
+  if (should_unlink_journal) files::unlink_journals(get_journal_parent_directory(agent), fs::current_path(ignored));
 }
 
 }  // namespace reprise::cluster

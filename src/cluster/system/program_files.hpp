@@ -50,9 +50,10 @@ class ProgramFiles {
 std::uint64_t read_journal_epoch(const AgentConfig& agent);
 
 // An agent calls these at its start and at its end.
-void prepare_program_files(const AgentConfig& agent);
+/// Returns whether it has linked the journal of file versions, which no live run was using then.
+bool prepare_program_files(const AgentConfig& agent);
 /// Returns messages for the user. Throws Error.
 std::vector<std::string> finish_program_files(const AgentConfig& agent, const Outcome& outcome);
-void clean_up_program_files(const AgentConfig& agent);
+void clean_up_program_files(const AgentConfig& agent, bool should_unlink_journal);
 
 }  // namespace reprise::cluster

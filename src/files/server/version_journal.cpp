@@ -675,11 +675,15 @@ std::function<void()> VersionJournal::prepare_sync() {
   };
 }
 
-void link_journals(const Path& parent_directory, const Path& working_directory) {
+bool link_journals(const Path& parent_directory, const Path& working_directory) {
   std::error_code error;
+  bool has_created_link = false;
   for (const Path& home_directory : list_paths(parent_directory)) {
-    if (exists(home_directory / entries_name, error)) create_link(home_directory, working_directory);
+    if (!exists(home_directory / entries_name, error)) continue;
+    has_created_link |= !exists(get_link_path(home_directory, working_directory), error);
+    create_link(home_directory, working_directory);
   }
+  return has_created_link;
 }
 
 void remove_journals(const Path& parent_directory, const Path& kept_home_directory) {

@@ -190,7 +190,8 @@ class VersionJournal {
 };
 
 /// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.
-void link_journals(const Path& parent_directory, const Path& working_directory);
+/// Returns whether a link was missing.
+bool link_journals(const Path& parent_directory, const Path& working_directory);
 /// Deletes the journals of a run, wherever they are, except that of `kept_home_directory`.
 void remove_journals(const Path& parent_directory, const Path& kept_home_directory = {});
 /// Removes the links, and a journal in `working_directory` that holds no version.
