@@ -8,6 +8,7 @@
 #include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/system/etcd.hpp"
+#include "files/server/socket_file.hpp"
 
 namespace reprise::cli {
 
@@ -54,6 +55,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   // A killed agent has not cleaned up.
   for (const NodeId id : list_node_directories(options.run_directory))
     cluster::remove_etcd_files(get_node_directory(options.run_directory, id));
+  files::remove_socket_files();
   remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);
   return exit_status;

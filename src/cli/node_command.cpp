@@ -7,6 +7,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
+#include "cli/legacy_stop.hpp"
 #include "cli/node_discovery.hpp"
 #include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
@@ -93,6 +94,8 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
   const std::vector<Descriptor> locks = lock_when_writable(options, id);
   config.agent.extra_directories =
       list_extra_directories(options.run_directory, id, nodes.size(), options.is_resume || options.is_overwrite);
+  if (options.is_resume)
+    config.agent.stopped_line_hashes = read_stopped_line_hashes(config.agent.directory, options.run_directory, id);
   RunRecorder recorder(options, nodes, config.agent.directory, false);
   cluster::run_agent_process(
       config, [&](const cluster::Event& event) { recorder.record(event); },

@@ -13,6 +13,8 @@
 #include <sstream>
 #include <utility>
 
+#include "cli/legacy_stop.hpp"
+
 namespace reprise::cli {
 namespace {
 
@@ -24,6 +26,13 @@ bool is_written(const PendingWrite& write) {
   std::ifstream file(write.path);
   file.seekg(static_cast<std::streamoff>(write.offset)).read(bytes.data(), std::ssize(bytes));
   return file && XXH3_64bits(bytes.data(), bytes.size()) == write.hash;
+}
+
+/// Reads up to the next keyword.
+std::deque<std::uint64_t> read_hashes(std::istream& file) {
+  std::deque<std::uint64_t> hashes(std::istream_iterator<std::uint64_t>(file), {});
+  file.clear();
+  return hashes;
 }
 
 }  // namespace
@@ -41,6 +50,8 @@ std::string format_print_record(const PrintRecord& record) {
   std::ostringstream text;
   text << fmt::format("{:20}\n{} {} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index,
                       fmt::join(record.last_lines.hashes, " "), record.branch, record.last_lines.command_hash);
+  if (const auto& hashes = record.last_lines.logged_hashes; !hashes.empty())
+    text << fmt::format("log {}\n", fmt::join(hashes, " "));
   if (!record.run_id.empty()) text << "run " << record.run_id << '\n';
   if (const auto& write = record.pending_write) {
     text << fmt::format("write {} {} {} {} {} ", write->inode, write->offset, write->size, write->hash,
@@ -55,11 +66,18 @@ PrintRecord read_print_record(const Path& path) {
   PrintRecord record;
   std::ifstream file(path);
   file >> record.line_count >> record.last_lines.first_index;
-  record.last_lines.hashes.assign(std::istream_iterator<std::uint64_t>(file), {});
-  file.clear();
+  record.last_lines.hashes = read_hashes(file);
   std::string keyword;
-  if (!(file >> keyword >> keyword) || keyword != "branch") return record;
+  if (!(file >> keyword >> keyword) || keyword != "branch") {
+    if (const auto hashes = read_stopped_line_hashes(path.parent_path(), path.parent_path()); !hashes.empty())
+      record.last_lines = cluster::align_logged_lines(hashes, record.line_count);
+    return record;
+  }
   file >> record.branch >> record.last_lines.command_hash >> keyword;
+  if (keyword == "log") {
+    record.last_lines.logged_hashes = read_hashes(file);
+    file >> keyword;
+  }
   if (keyword == "run") file >> record.run_id >> keyword;
   PendingWrite write;
   file >> write.inode >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -52,10 +53,11 @@ struct AgentConfig {
   std::string resume_name;                             ///< The checkpoint of `--resume-from`, or empty.
   std::optional<std::uint32_t> kept_checkpoint_count;  ///< By default that of the resumed run, or 1.
   bool is_changed_program_accepted = false;
-  bool is_math_portable = false;        ///< The user has disabled the math library's FMA variants.
-  bool has_fma = true;                  ///< The math library would use them on this machine.
-  std::uint64_t command_hash = 0;       ///< See hash_command().
-  std::uint32_t task_thread_count = 1;  ///< The program's OMP_NUM_THREADS.
+  bool is_math_portable = false;                  ///< The user has disabled the math library's FMA variants.
+  bool has_fma = true;                            ///< The math library would use them on this machine.
+  std::uint64_t command_hash = 0;                 ///< See hash_command().
+  std::deque<std::uint64_t> stopped_line_hashes;  ///< From cli::read_stopped_line_hashes(), without a launcher.
+  std::uint32_t task_thread_count = 1;            ///< The program's OMP_NUM_THREADS.
   bool should_wait_for_debugger = false;
   RuntimeOptions options;
   bool is_shared_memory_enabled = false;

@@ -10,7 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_call)
 
 namespace reprise::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch, first_line_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch, first_line_number,
+                                                message_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
@@ -25,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_
                                                 are_outputs_synchronous, are_launches_synchronous, has_single_worker,
                                                 output_branch, parent_branch_line_count, superseding_epoch,
                                                 has_late_nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,

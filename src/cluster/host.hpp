@@ -115,6 +115,8 @@ class Host {
   virtual void emit_event(Event event) = 0;
   /// Emitted events that would be lost if the agent were killed now.
   virtual std::size_t get_pending_event_count() = 0;
+  /// Whether one of those is OutputLines.
+  virtual bool has_pending_lines() = 0;
   /// Whether the agent has received SIGTERM.
   virtual bool is_termination_requested() = 0;
   /// Deletes the files of the run that `run` has overwritten from the node's directory, except for the agent's state.

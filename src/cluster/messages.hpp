@@ -28,6 +28,8 @@ struct OutputPosition {
   std::uint64_t branch = 0;  ///< See RunHistory::output_branch.
   /// Behind a filter: one more than the number of lines before the program joined the run. Otherwise 0.
   std::uint64_t first_line_number = 0;
+  /// FilteredOutput::message_count, unless `line_count` includes lines that only an earlier process has printed.
+  std::optional<std::uint64_t> message_count{};
 };
 
 struct Checkpoint {

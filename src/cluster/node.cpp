@@ -38,6 +38,9 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
       peers(platform, config, credentials),
       state_file(platform, config, [this] { peers.wake(); }),
       metadata_store_driver(platform, config, host, [this] { peers.wake(); }) {
+  // Reprise 0.4 has saved no location, and no hashes at a stop.
+  if (state.location.empty() && state.rank == 0 && !config.stopped_line_hashes.empty())
+    state.failed_run_lines = align_logged_lines(config.stopped_line_hashes, state.printed_line_count);
   if (config.is_resume && !config.is_restart && config.shared_directory.empty())
     fallback_state = load_own_state(platform.get_disk(), config);
   state.promised_epoch = std::max(state.promised_epoch, config.journal_epoch);
@@ -102,7 +105,7 @@ std::string Node::describe(NodeId node) const {
 }
 
 void Node::confirm_printed_lines() {
-  if (printed_lines.get_line_count() > state.printed_line_count && host.get_pending_event_count() == 0)
+  if (printed_lines.get_line_count() > state.printed_line_count && !host.has_pending_lines())
     state.printed_line_count = printed_lines.get_line_count();
 }
 

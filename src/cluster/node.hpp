@@ -36,7 +36,7 @@ class Node {
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);
   std::uint64_t save_state(SharedCopy shared_copy = SharedCopy::required);
-  /// Raises `state.printed_line_count` to the count of `printed_lines`, unless an emitted event is still pending.
+  /// Raises `state.printed_line_count` to the count of `printed_lines`, unless some of them are still pending.
   void confirm_printed_lines();
 
   /// Starts or stops this node's member of the metadata store.

@@ -66,7 +66,9 @@ void OutputTracker::add_mark(std::uint64_t stream_position, std::optional<Filter
   if (const auto resume_position = std::exchange(resume_position_, std::nullopt)) {
     if (filter) {
       // A filter may have held lines back at the checkpoint. The higher index loses no line.
-      if (!filter->is_mark_inexact) position_.line_count = std::max(position_.line_count, first_index_);
+      const bool has_same_messages = !filter->message_count || filter->message_count == resume_position->message_count;
+      is_count_raised_ = !(filter->is_mark_inexact && has_same_messages) && position_.line_count < first_index_;
+      if (is_count_raised_) position_.line_count = first_index_;
     } else {
       position_ = *resume_position;
       lines_.clear();
@@ -75,6 +77,7 @@ void OutputTracker::add_mark(std::uint64_t stream_position, std::optional<Filter
   }
   last_mark_ = {stream_position, position_};
   last_mark_->second.line_count = std::max(position_.line_count, first_index_);
+  last_mark_->second.message_count = filter && !is_count_raised_ ? filter->message_count : std::nullopt;
 }
 
 void OutputTracker::finish(Duration time) {

@@ -40,6 +40,7 @@ class OutputTracker {
   std::optional<OutputPosition> resume_position_;  ///< Until the first mark.
   std::deque<std::pair<Duration, std::string>> lines_;
   std::size_t pending_bytes_ = 0;
+  bool is_count_raised_ = false;  ///< The first mark has raised the line count to `first_index_`.
   std::optional<std::pair<std::uint64_t, OutputPosition>> last_mark_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace reprise::cluster {
@@ -12,6 +13,17 @@ constexpr std::size_t max_hash_count = 1024;
 std::uint64_t hash_line(std::string_view line) { return XXH3_64bits(line.data(), line.size()); }
 
 }  // namespace
+
+std::deque<std::uint64_t> hash_last_lines(const std::vector<std::string>& lines) {
+  std::deque<std::uint64_t> hashes(std::min(lines.size(), max_hash_count));
+  std::transform(lines.end() - std::ssize(hashes), lines.end(), hashes.begin(), hash_line);
+  return hashes;
+}
+
+LineHashes align_logged_lines(const std::deque<std::uint64_t>& hashes, std::uint64_t line_count) {
+  const auto count = static_cast<std::ptrdiff_t>(std::min<std::uint64_t>(hashes.size(), line_count));
+  return {line_count - count, {hashes.end() - count, hashes.end()}, 0, hashes};
+}
 
 std::uint64_t hash_command(const std::vector<std::string>& command, bool is_changed_program_accepted) {
   std::uint64_t hash = 0;
@@ -31,12 +43,16 @@ LineHashes PrintedLines::get_last_lines(bool has_failed) const {
   LineHashes lines = last_lines_;
   // Lines from `next_index_` on are still those of the earlier command.
   lines.command_hash = has_failed || next_index_ < line_count_ ? 0 : command_hash_;
+  if (next_index_ >= line_count_) lines.logged_hashes.clear();
   return lines;
 }
 
 bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
-  return index < next_index_ ||
-         (index < line_count_ && last_lines_.hashes[index - last_lines_.first_index] == hash_line(line));
+  if (index < next_index_ || index >= line_count_) return index < next_index_;
+  const std::uint64_t hash = hash_line(line);
+  // A text that recurs, such as a separator, does not identify a line.
+  return last_lines_.hashes[index - last_lines_.first_index] == hash ||
+         std::ranges::count(last_lines_.logged_hashes, hash) == 1;
 }
 
 void PrintedLines::add_line(std::uint64_t index, std::string_view line) {

@@ -13,9 +13,16 @@ struct LineHashes {
   std::uint64_t first_index = 0;
   std::deque<std::uint64_t> hashes;
   std::uint64_t command_hash = 0;  ///< Of the command that has printed them, or 0 if they may be an error message.
+  /// The last lines of the log that `hashes` are from, if any. Its lines of standard error have lowered their indices.
+  std::deque<std::uint64_t> logged_hashes{};
 
   [[nodiscard]] std::uint64_t get_end_index() const { return first_index + hashes.size(); }
 };
+
+/// As many as a resume compares.
+std::deque<std::uint64_t> hash_last_lines(const std::vector<std::string>& lines);
+/// Numbers the last `hashes` of a program's log so that they end at `line_count`.
+LineHashes align_logged_lines(const std::deque<std::uint64_t>& hashes, std::uint64_t line_count);
 
 /// Equal for two commands that print the same lines. Returns 0 if that is unknown, as for a changed program.
 std::uint64_t hash_command(const std::vector<std::string>& command, bool is_changed_program_accepted);

@@ -26,6 +26,8 @@ inline constexpr const char* server_variable = "REPRISE_FILE_SERVER";
 inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";
 /// Entries of Reprise itself have this prefix. Listings omit them.
 inline constexpr std::string_view hidden_name_prefix = ".reprise-";
+/// The path of a server's socket file continues with its address, up to the first slash.
+inline constexpr const char* socket_file_prefix = "/dev/shm/.reprise-socket-";
 
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
 
@@ -309,6 +311,7 @@ struct PreloadInterface {
   const Counters& (*get_counters)();
   void (*report_task_write)(int descriptor);
   bool (*flush_file_buffer)(std::FILE* stream);
+  std::uint64_t (*get_message_count)();
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
 

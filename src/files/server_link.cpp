@@ -298,6 +298,8 @@ void set_declaration_listener(std::function<void(const PathDeclaration&)> listen
 
 bool has_skipped_launches() { return has_jumped; }
 
+std::uint64_t count_messages() { return get_interface() != nullptr ? get_interface()->get_message_count() : 0; }
+
 void report_skipped_launches(const SkippedDeclarations& declarations) {
   has_jumped = true;
   if (!has_server()) return;

@@ -102,4 +102,7 @@ void report_skipped_launches(const SkippedDeclarations& declarations);
 /// Whether this process has ever jumped.
 bool has_skipped_launches();
 
+/// The number of writes to standard error, plus those of tasks to standard output.
+std::uint64_t count_messages();
+
 }  // namespace reprise::files

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -20,6 +21,8 @@ inline constexpr std::uint64_t start_mark_position = ~std::uint64_t{0};
 inline constexpr std::string_view filtered_mark_suffix = " filtered";
 /// Replaces it if those hold lines back, so that counting the lines is more exact than the mark.
 inline constexpr std::string_view inexact_mark_suffix = " filtered inexact";
+/// Follows either, and precedes FilteredOutput::message_count.
+inline constexpr std::string_view message_count_prefix = " messages ";
 
 /// The first message from the agent, and the answer to a StandbyReady.
 struct ProgramConfig {
@@ -145,6 +148,7 @@ struct OwnExit {
 /// link adds it.
 struct FilteredOutput {
   bool is_mark_inexact = false;
+  std::optional<std::uint64_t> message_count{};  ///< From files::count_messages(), if standard error is filtered too.
 };
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {

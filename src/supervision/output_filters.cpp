@@ -141,6 +141,28 @@ std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<con
   return list_stages(outputs, program_pid, pids);
 }
 
+bool wait_for_file_follower(pid_t command_pid) {
+  Clock& clock = get_system_clock();
+  const Duration deadline = clock.get_time() + FilterDrainer::max_timeout;
+  for (int idle_count = 0; clock.get_time() < deadline; clock.sleep_for(scan_interval)) {
+    std::vector<pid_t> pids = list_process_tree(command_pid);
+    std::erase_if(pids, [](pid_t pid) { return pid == getpid() || read_process_status(pid).state == 'Z'; });
+    if (pids.empty()) return false;
+    const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
+    bool is_busy = !stages.empty() && count_remaining_bytes(stages[0].input) != 0;
+    bool is_repeatable = !stages.empty();
+    for (const pid_t pid : pids) {
+      const ThreadActivity activity = read_thread_activity(pid);
+      is_busy |= activity.is_running || is_waiting_for_server(pid);
+      is_repeatable = is_repeatable && (activity.is_waiting_for_child || activity.is_reading_pipe ||
+                                        std::ranges::count(stages[0].readers, pid) != 0);
+    }
+    idle_count = is_busy ? 0 : idle_count + 1;
+    if (idle_count == required_idle_scan_count) return is_repeatable;
+  }
+  return false;
+}
+
 bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
   Clock& clock = get_system_clock();
   Duration progress_time = clock.get_time();

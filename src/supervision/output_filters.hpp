@@ -20,17 +20,22 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
 /// The stages behind the pipes that `program_pid` writes besides its standard streams.
 std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<const pid_t> pids);
 
+/// For a process whose standard output is a regular file. Waits until the other descendants of `command_pid` are
+/// blocked. Returns whether one follows that file, and all are in a state that they reach in every run: the follower
+/// has passed the whole file on, and the others wait for a child or a pipe.
+bool wait_for_file_follower(pid_t command_pid);
+
 /// Waits until the filters between this process and the run's standard output have passed on what it has written.
 class FilterDrainer {
  public:
+  static constexpr Duration max_timeout = std::chrono::seconds(2);
+
   /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
   /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter of descriptor 1 is known to hold
   /// lines back nevertheless.
   bool drain_filters(pid_t command_pid, int output_descriptor);
 
  private:
-  static constexpr Duration max_timeout = std::chrono::seconds(2);
-
   Duration timeout_ =
       max_timeout;  ///< Shrinks while it expires, so that such a filter does not delay every checkpoint.
 };

@@ -197,12 +197,12 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::fflush(stdout);
     // The mark would overtake the lines that are still in a filter.
     const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor);
-    std::string_view suffix;
+    std::string suffix;
     if (is_output_redirected()) {
-      // A fast-forward repeats neither the messages of tasks nor the lines that a jump has skipped.
-      const bool has_same_lines =
-          read_file_id(STDERR_FILENO) != read_file_id(STDOUT_FILENO) && !files::has_skipped_launches();
-      suffix = is_holding && has_same_lines ? inexact_mark_suffix : filtered_mark_suffix;
+      // The filter has not seen the lines that a jump has skipped.
+      suffix = is_holding && !files::has_skipped_launches() ? inexact_mark_suffix : filtered_mark_suffix;
+      if (read_file_id(STDERR_FILENO) == read_file_id(STDOUT_FILENO))
+        suffix += fmt::format("{}{}", message_count_prefix, files::count_messages());
     }
     write_all(output_descriptor, fmt::format("{}{}{}\n", config_.output_mark_prefix, position, suffix));
   }
@@ -283,8 +283,9 @@ NodeContext join_run(const std::string& socket_name) {
   const auto link = std::make_shared<ProcessAgentLink>();
   const ProgramConfig config = link->wait_for_config();
   std::error_code ignored;
-  // A process that follows a file may not have passed on the earlier lines.
-  if (is_output_redirected() && std::filesystem::is_fifo("/proc/self/fd/1", ignored))
+  const auto output_status = std::filesystem::status("/proc/self/fd/1", ignored);
+  if (is_regular_file(output_status) ? wait_for_file_follower(config.command_pid)
+                                     : is_fifo(output_status) && is_output_redirected())
     link->mark_output(start_mark_position);
   auto identity = create_identity(config, link);
   link->get_timer()->pause();  // A follower may have to wait for another checkpoint.

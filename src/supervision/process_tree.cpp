@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <set>
 #include <sstream>
 
 #include "platform/descriptor.hpp"
@@ -46,6 +48,16 @@ ProcessStatus read_status_file(const fs::path& path) {
   return status;
 }
 
+/// The inodes of the connected sequenced-packet sockets in this network namespace.
+std::set<ino_t> list_packet_connections() {
+  constexpr std::string_view type_and_state = " 0005 03 ";
+  const std::string table = read_process_file("/proc/net/unix");
+  std::set<ino_t> inodes;
+  for (std::size_t offset = 0; (offset = table.find(type_and_state, offset)) != std::string::npos;)
+    inodes.insert(std::strtoull(&table[offset += type_and_state.size()], nullptr, 10));
+  return inodes;
+}
+
 }  // namespace
 
 ProcessStatus read_process_status(pid_t pid) { return read_status_file(fmt::format("/proc/{}/stat", pid)); }
@@ -74,13 +86,12 @@ std::uint64_t read_written_bytes(pid_t pid) {
   return byte_count;
 }
 
-std::set<ino_t> list_packet_connections() {
-  constexpr std::string_view type_and_state = " 0005 03 ";
-  const std::string table = read_process_file("/proc/net/unix");
-  std::set<ino_t> inodes;
-  for (std::size_t offset = 0; (offset = table.find(type_and_state, offset)) != std::string::npos;)
-    inodes.insert(std::strtoull(&table[offset += type_and_state.size()], nullptr, 10));
-  return inodes;
+bool is_waiting_for_server(pid_t pid) {
+  std::vector<ProcessDescriptor> sockets = list_process_descriptors(pid);
+  std::erase_if(sockets, [](const ProcessDescriptor& descriptor) { return !S_ISSOCK(descriptor.mode); });
+  const std::set<ino_t> connections = sockets.empty() ? std::set<ino_t>() : list_packet_connections();
+  return std::ranges::any_of(
+      sockets, [&](const ProcessDescriptor& socket) { return connections.contains(socket.file_id.second); });
 }
 
 ThreadActivity read_thread_activity(pid_t pid) {
@@ -118,6 +129,16 @@ std::vector<ProcessDescriptor> list_process_descriptors(pid_t pid) {
       descriptors.push_back(*std::move(descriptor));
   }
   return descriptors;
+}
+
+std::int64_t count_remaining_bytes(const ProcessDescriptor& descriptor) {
+  const fs::path link = descriptor.link;
+  std::istringstream fields(read_process_file(link.parent_path().parent_path() / "fdinfo" / link.filename()));
+  std::string skipped_field;
+  std::int64_t offset = 0;
+  struct stat status {};
+  if (!(fields >> skipped_field >> offset) || stat(link.c_str(), &status) != 0) return 0;
+  return std::max<std::int64_t>(status.st_size - offset, 0);
 }
 
 }  // namespace reprise

@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -28,8 +27,8 @@ std::vector<pid_t> list_process_tree(pid_t root, pid_t leaf_pid = 0);
 
 /// The bytes that `pid` has passed to write().
 std::uint64_t read_written_bytes(pid_t pid);
-/// The inodes of the connected sequenced-packet sockets in this network namespace.
-std::set<ino_t> list_packet_connections();
+/// Whether `pid` is in a request of the preloaded library, which may take as long as the copy of a file.
+bool is_waiting_for_server(pid_t pid);
 
 struct ThreadActivity {
   bool is_running = false;  ///< Some thread runs, or waits for a disk.
@@ -50,5 +49,7 @@ struct ProcessDescriptor {
 };
 std::optional<ProcessDescriptor> read_process_descriptor(pid_t pid, int number);
 std::vector<ProcessDescriptor> list_process_descriptors(pid_t pid);
+/// The bytes between the offset of `descriptor`, which is a regular file, and the end of that file.
+std::int64_t count_remaining_bytes(const ProcessDescriptor& descriptor);
 
 }  // namespace reprise

@@ -25,6 +25,7 @@ class MockHost : public Host {
               (override));
   MOCK_METHOD(void, emit_event, (Event), (override));
   MOCK_METHOD(std::size_t, get_pending_event_count, (), (override));
+  MOCK_METHOD(bool, has_pending_lines, (), (override));
   MOCK_METHOD(bool, is_termination_requested, (), (override));
 };
 

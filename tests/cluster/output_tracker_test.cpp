@@ -63,6 +63,17 @@ TEST(OutputTracker, ContinuesTheCountOfAStandby) {
   EXPECT_THAT(tracker.take_lines({}).lines, ElementsAre("c\n", "dd\n"));
 }
 
+TEST(OutputTracker, KeepsItsOwnCountOnlyAfterEqualMessages) {
+  for (const std::uint64_t message_count : {2, 7}) {
+    OutputTracker tracker(OutputPosition{3, "", 0, 0, 7});
+    tracker.append_text("first\n", {});
+    tracker.add_mark(40, FilteredOutput{true, message_count});
+    tracker.append_text("second\nthird\nfourth\n", {});
+    EXPECT_EQ(tracker.take_lines({}).lines.size(), message_count == 7 ? 1 : 3);
+    EXPECT_EQ(tracker.find_mark(40).value().message_count.has_value(), message_count == 7);
+  }
+}
+
 TEST(PrintedLines, OfARunThatEndsBeforeTheirCountAreNoRepeatsUnlessTheirTextIsEqual) {
   PrintedLines stopped(0, {}, 1);
   for (int index = 0; index < 3; ++index) stopped.add_line(index, "step " + std::to_string(index));
@@ -73,6 +84,15 @@ TEST(PrintedLines, OfARunThatEndsBeforeTheirCountAreNoRepeatsUnlessTheirTextIsEq
   equally_long.add_line(2, "timing");
   EXPECT_THAT(shorter.take_lines_of_shorter_run(), ElementsAre("result"));
   EXPECT_THAT(equally_long.take_lines_of_shorter_run(), ElementsAre());
+}
+
+TEST(PrintedLines, ComparesLinesWithALog) {
+  const auto hashes = hash_last_lines({"step 0", "--", "step 1", "--", "step 2", "a line of standard error", "end"});
+  const PrintedLines resumed(6, align_logged_lines(hashes, 6), 1);
+  EXPECT_TRUE(resumed.is_repeat(0, "step 0"));
+  EXPECT_TRUE(resumed.is_repeat(4, "step 2"));
+  EXPECT_FALSE(resumed.is_repeat(5, "--"));
+  EXPECT_FALSE(resumed.is_repeat(5, "step 3"));
 }
 
 TEST(PrintedLines, RepeatWhateverTheirText) {

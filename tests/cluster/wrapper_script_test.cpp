@@ -163,6 +163,13 @@ TEST_F(WrapperScript, LetsAFilterFinishWhosePipeAnIdleProcessHolds) {
   EXPECT_EQ(read_file(directory / "sorted"), get_plain_output("$0 500 | sort"));
 }
 
+TEST_F(WrapperScript, EndsAMonitorLoopBetweenItsWrites) {
+  const CommandResult result =
+      start_script("$0 5; while sleep 2; do { echo begin; sleep 2; echo end; } >> log; done &").wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(read_file(directory / "log"), ::testing::EndsWith("end\n"));
+}
+
 TEST_F(WrapperScript, FailsAndNamesAWriterThatDoesNotEnd) {
   const CommandResult result = start_script("$0 5; sleep 1000 > archive &").wait();
   EXPECT_EQ(result.exit_status, 1);

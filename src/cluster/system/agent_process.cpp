@@ -23,6 +23,7 @@
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
+#include "files/server/socket_file.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
@@ -134,6 +135,11 @@ class SystemHost final : public Host {
     return events_.size();
   }
 
+  bool has_pending_lines() override {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(events_, [](const Event& event) { return std::holds_alternative<OutputLines>(event); });
+  }
+
   bool is_termination_requested() override { return is_termination_requested_; }
 
   void delete_earlier_run(const RunHistory& run, bool is_first) override {
@@ -190,6 +196,7 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(mutex_);
     // Direct children die with this process, but their descendants do not.
     for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
+    files::remove_socket_files();
     remove_etcd_files(config_.agent.directory);
     write_exit_marker(config_.agent);
     // On separate machines, the other nodes may go on using the temporary directories.
@@ -271,6 +278,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
+  files::remove_socket_files();
   // The threads of `host` run until the process ends, so no exception may destroy it.
   try {
     remove_etcd_files(config.agent.directory);

@@ -17,13 +17,13 @@ bool is_written_file(const ProcessDescriptor& descriptor) {
   return descriptor.is_writable && descriptor.is_linked && S_ISREG(descriptor.mode);
 }
 
-/// The preloaded library has such a connection only during a request, which may take as long as the copy of a file.
-bool is_waiting_for_server(pid_t pid) {
-  std::vector<ProcessDescriptor> sockets = list_process_descriptors(pid);
-  std::erase_if(sockets, [](const ProcessDescriptor& descriptor) { return !S_ISSOCK(descriptor.mode); });
-  const std::set<ino_t> connections = sockets.empty() ? std::set<ino_t>() : list_packet_connections();
-  return std::ranges::any_of(
-      sockets, [&](const ProcessDescriptor& socket) { return connections.contains(socket.file_id.second); });
+/// Whether one of `pids` continues by itself. Nothing follows a `sleep` command whose parent has ended.
+bool has_sleeper(std::span<const pid_t> pids) {
+  return std::ranges::any_of(pids, [&](pid_t pid) {
+    const ProcessStatus status = read_process_status(pid);
+    return read_thread_activity(pid).has_timer &&
+           (status.name != "sleep" || std::ranges::count(pids, status.parent) != 0);
+  });
 }
 
 }  // namespace
@@ -46,11 +46,13 @@ std::optional<std::string> BackgroundProcesses::find_written_file(pid_t pid) con
   return std::nullopt;
 }
 
-bool BackgroundProcesses::has_unfinished_work(std::span<const pid_t> pids, bool includes_idle_writers) {
-  const bool is_busy = std::ranges::any_of(pids, [&](pid_t pid) {
-    return read_thread_activity(pid).is_running || (includes_idle_writers && find_written_file(pid));
-  });
-  idle_scan_count_ = is_busy ? 0 : idle_scan_count_ + 1;
+bool BackgroundProcesses::has_unfinished_work(std::span<const pid_t> pids, bool has_results, Duration elapsed_time) {
+  const bool is_busy = std::ranges::any_of(
+      pids, [&](pid_t pid) { return read_thread_activity(pid).is_running || (has_results && find_written_file(pid)); });
+  pause_scan_count_ = is_busy ? 0 : pause_scan_count_ + 1;
+  if (pause_scan_count_ >= required_idle_scan_count) last_pause_time_ = elapsed_time;
+  const bool is_unfinished = is_busy || (has_results && elapsed_time < max_wait_time && has_sleeper(pids));
+  idle_scan_count_ = is_unfinished ? 0 : idle_scan_count_ + 1;
   return !pids.empty() && idle_scan_count_ < required_idle_scan_count;
 }
 

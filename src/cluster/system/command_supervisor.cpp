@@ -366,10 +366,9 @@ bool CommandSupervisor::wait_for_background_processes() {
   // The files of the other ranks are private copies.
   const bool has_results = has_rank_zero_ && wait_status == 0;
   const std::vector<pid_t> pids = list_processes();
-  if (!background_processes_.has_unfinished_work(pids, has_results)) return release_filters(pids);
-  if (get_time() - *command_end_time_ <
-      (wait_status == 0 ? BackgroundProcesses::max_wait_time : failed_command_wait_time))
-    return true;
+  const Duration elapsed_time = get_time() - *command_end_time_;
+  if (!background_processes_.has_unfinished_work(pids, has_results, elapsed_time)) return release_filters(pids);
+  if (elapsed_time < (wait_status == 0 ? background_processes_.get_deadline() : failed_command_wait_time)) return true;
   if (const std::string writers = background_processes_.describe_writers(pids); has_results && !writers.empty()) {
     error_ = fmt::format(
         "background processes have not finished {} s after the end of the program, and are killed: {}. Wait for them, "

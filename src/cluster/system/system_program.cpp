@@ -44,6 +44,13 @@ struct ProgramSettings {
   std::unique_ptr<ProgramFiles> files;
 };
 
+FilteredOutput parse_filtered_mark(const std::string& mark) {
+  FilteredOutput filter{mark.find(inexact_mark_suffix) != std::string::npos};
+  if (const std::size_t offset = mark.find(message_count_prefix); offset != std::string::npos)
+    filter.message_count = std::stoull(mark.substr(offset + message_count_prefix.size()));
+  return filter;
+}
+
 class SystemProgram final : public Program {
  public:
   SystemProgram(std::unique_ptr<CommandSupervisor> command, StreamEnds streams, ProgramSettings settings)
@@ -144,7 +151,7 @@ class SystemProgram final : public Program {
       if (mark == std::string::npos) continue;
       push_event(OutputText{std::exchange(text, {})});
       if (line->find(filtered_mark_suffix, mark) != std::string::npos)
-        push_event(FilteredOutput{line->find(inexact_mark_suffix, mark) != std::string::npos});
+        push_event(parse_filtered_mark(line->substr(mark)));
       push_event(OutputMark{std::stoull(line->substr(mark + settings_.mark_prefix.size()))});
     }
     text += reader.take_bytes(is_output_printed_ ? max_mark_bytes : 0);

@@ -14,6 +14,7 @@
 #include <ctime>
 
 #include "files/preload/live_files.hpp"
+#include "files/preload/message_count.hpp"
 
 namespace reprise::files {
 namespace {
@@ -49,6 +50,9 @@ bool connect_to_server(int socket) {
   if (std::string_view(target.data()).find(std::string_view(name, path)) != std::string_view::npos &&
       connect_to_address(socket, path, false))
     return true;
+  std::array<char, sizeof(sockaddr_un::sun_path)> file_path{};
+  std::copy(name, path, stpcpy(file_path.data(), socket_file_prefix));
+  if (connect_to_address(socket, file_path.data(), false)) return true;
   errno = ECONNREFUSED;
   return false;
 }
@@ -73,8 +77,8 @@ bool is_part_of_run() {
   return true;
 }
 
-/// A container with a network namespace and a user or PID namespace cannot reach the server. With "/" as the direct
-/// path, it may create the runtime.
+/// A container with its own /dev/shm, a network namespace and a user or PID namespace cannot reach the server. With "/"
+/// as the direct path, it may create the runtime.
 bool can_serve_container() {
   const char* direct_paths = std::getenv(direct_paths_variable);
   return (direct_paths == nullptr || std::strcmp(direct_paths, "/") != 0) && !is_connection_refused();
@@ -257,6 +261,7 @@ void prepare_child_process() {
   check_child_process();
   end_live_files();
   (is_in_task() ? has_task_children : has_children) = true;
+  count_message(STDOUT_FILENO);
   prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
@@ -344,7 +349,8 @@ ServerCall::~ServerCall() {
   errno = previous_error;
 }
 
-extern "C" const PreloadInterface reprise_preload_interface{
-    has_server, set_hooks, call_server, transfer_file_id, get_counters, report_task_write, flush_file_buffer};
+extern "C" const PreloadInterface reprise_preload_interface{has_server,        set_hooks,        call_server,
+                                                            transfer_file_id,  get_counters,     report_task_write,
+                                                            flush_file_buffer, get_message_count};
 
 }  // namespace reprise::files

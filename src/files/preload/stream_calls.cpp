@@ -9,6 +9,7 @@
 
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
+#include "files/preload/message_count.hpp"
 #include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
@@ -194,6 +195,7 @@ bool reprise::files::flush_file_buffer(std::FILE* stream) {
 }
 
 void reprise::files::report_task_write(int descriptor) {
+  count_message(descriptor);
   if (get_watched_writes(descriptor) == WatchedWrites::all) check_write(descriptor);
 }
 

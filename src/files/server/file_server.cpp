@@ -7,8 +7,6 @@
 #include <sys/mman.h>
 #include <sys/un.h>
 
-#include <random>
-
 #include "files/process_status.hpp"
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
@@ -27,23 +25,6 @@ constexpr const char* former_writer_message = "the process has changed real file
 
 Descriptor create_listener() {
   return Descriptor(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
-}
-
-/// Binds `listener` to a file without a name, which a killed run cannot leave behind. Returns a descriptor of that
-/// file, or none if the machine has no directory for it.
-Descriptor listen_at_unnamed_file(const Descriptor& listener, const std::string& address_prefix) {
-  sockaddr_un address{AF_UNIX, {}};
-  fmt::format_to(address.sun_path, "/dev/shm/{}{}", hidden_name_prefix, address_prefix);
-  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) return Descriptor();
-  Descriptor file(open(address.sun_path, O_PATH | O_CLOEXEC));
-  unlink(address.sun_path);
-  check_system_call(listen(listener.get(), SOMAXCONN), "listen");
-  return file;
-}
-
-std::string generate_address_prefix() {
-  std::random_device device;
-  return fmt::format("{}-{:08x}{:08x}", read_file_id("/proc/self/ns/mnt").second, device(), device());
 }
 
 Descriptor listen_at(const std::string& name) {
@@ -130,12 +111,12 @@ std::string extend_inherited_variable(const char* name, const std::string& value
 FileServer::FileServer(ViewOptions options)
     : address_(generate_address_prefix()),
       file_listener_(create_listener()),
-      socket_file_(listen_at_unnamed_file(file_listener_, address_)),
+      socket_file_(file_listener_, address_),
       notifier_(eventfd(0, EFD_CLOEXEC)),
       counter_file_(create_memory_file(std::string(sizeof(Counters), '\0'))),
       counters_(map_counters(counter_file_), [](Counters* counters) { munmap(counters, sizeof(Counters)); }),
       view_(std::move(options), *counters_) {
-  if (socket_file_.get() >= 0) address_ += get_peer_descriptor_path(getpid(), socket_file_.get());
+  if (socket_file_.get_descriptor() >= 0) address_ += get_peer_descriptor_path(getpid(), socket_file_.get_descriptor());
   listener_ = listen_at(address_);
 }
 
@@ -213,7 +194,7 @@ void FileServer::serve_requests() {
   while (!is_stopping_) {
     std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0},
                                 {listener_.get(), POLLIN, 0},
-                                {socket_file_.get() >= 0 ? file_listener_.get() : -1, POLLIN, 0}};
+                                {socket_file_.get_descriptor() >= 0 ? file_listener_.get() : -1, POLLIN, 0}};
     for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
     calls_.get_fifos().append_sources(sources);
     if (poll(sources.data(), sources.size(), timeout) < 0) continue;

@@ -9,6 +9,7 @@
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
 #include "files/server/launch_contexts.hpp"
+#include "files/server/socket_file.hpp"
 #include "files/server/task_directories.hpp"
 #include "files/server/task_outputs.hpp"
 
@@ -105,7 +106,7 @@ class FileServer {
 
   std::string address_;
   Descriptor file_listener_;
-  Descriptor socket_file_;
+  SocketFile socket_file_;
   Descriptor listener_;
   Descriptor notifier_;
   Descriptor library_directory_;

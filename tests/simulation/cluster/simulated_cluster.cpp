@@ -290,6 +290,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
   }
 
   std::size_t get_pending_event_count() override { return 0; }
+  bool has_pending_lines() override { return false; }
   bool is_termination_requested() override { return cluster_.nodes_[node_].is_termination_requested; }
 
  private:

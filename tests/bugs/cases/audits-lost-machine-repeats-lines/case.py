@@ -2,7 +2,7 @@
 
 Only those ranks and the spares save the count of printed lines, so all its copies are on one disk.
 
-Trigger: `reprise node` on 4 machines with 3 consecutive nodes each. All lose power 3 s after the last printed line.
+Trigger: `reprise node` on 5 machines with 3 consecutive nodes each. All lose power 3 s after the last printed line.
 The machine of rank 0 stays off, and the others start with --resume.
 
 Control: The nodes are assigned to the machines cyclically.
@@ -16,7 +16,7 @@ from harness.processes import Process, kill_all, wait_for_all, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-MACHINE_COUNT, NODE_COUNT = 4, 12
+MACHINE_COUNT, NODE_COUNT = 5, 15
 
 
 def check_lines(scenario: Scenario) -> Verdict:

@@ -25,8 +25,8 @@ def check_lines(scenario: Scenario) -> Verdict:
     next(scenario.directory.rglob("printed-lines")).write_text(f"{line_count:20}\n")
     resumed = scenario.complete_run("--nodes 2 --workers 1 --resume", command, directory, 60)
     require(resumed.status == 0, f"the resume failed: {resumed.describe_result()}")
-    missing_steps = [step for step in range(5, 301, 5) if f"step {step} " not in first.output + resumed.output]
-    return not missing_steps, "a line for every fifth step", f"no line for the steps {missing_steps}"
+    wrong_steps = [step for step in range(5, 301, 5) if (first.output + resumed.output).count(f"step {step} ") != 1]
+    return not wrong_steps, "one line for every fifth step", f"none or several for the steps {wrong_steps}"
 
 
 run_scenario(check_lines)

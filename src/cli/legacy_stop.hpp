@@ -1,0 +1,16 @@
+// Reprise 0.4 let a wrapper script continue after a stop, and counted its further lines as printed. It recorded only
+// the count, but program.log has the text.
+#pragma once
+
+#include "cluster/agent_config.hpp"
+#include "cluster/printed_lines.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise::cli {
+
+/// The last lines of the coordinator's program.log, if the status in `status_directory` is that of a stop at a
+/// checkpoint. Otherwise, or if `own_id` is another node, the result is empty. See cluster::align_logged_lines().
+std::deque<std::uint64_t> read_stopped_line_hashes(const Path& status_directory, const Path& run_directory,
+                                                   std::optional<NodeId> own_id = std::nullopt);
+
+}  // namespace reprise::cli
