@@ -155,6 +155,13 @@ TEST_F(SeparateDisksTest, AnAppendDoesNotContinueTheFileOfAnotherJob) {
   EXPECT_EQ(run_shell("cat $(ls -S [12]/log) ?/run/node-?/replaced-files/*/log"), "first\n1\nother\nother\n");
 }
 
+TEST_F(SeparateDisksTest, AFileOfAnotherJobWithEqualAttributesGetsABackup) {
+  run_shell("echo first > 0/log; echo other | tee 1/log > 2/log; touch -r 0/log 1/log 2/log");
+  const CommandResult result = run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat $(ls -S [12]/log) ?/run/node-?/replaced-files/*/log"), "first\n1\nother\nother\n");
+}
+
 TEST_F(SeparateDisksTest, AnAppendDoesNotContinueALargeFileOfAnotherJob) {
   run_shell("truncate -s 4M log 0/log; echo first >> 0/log; echo other >> log; cp log 1; cp log 2");
   expect_failure(run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate}), "the run has appended to log");

@@ -6,6 +6,7 @@
 
 #include <span>
 
+#include "files/server/file_backups.hpp"
 #include "files/server/local_file_system.hpp"
 #include "files/server/moved_paths.hpp"
 #include "files/server/writer_notes.hpp"
@@ -258,6 +259,11 @@ void CopiedFiles::restore_original(const std::string& name, const WriterRecords:
   const std::string path = expand_path(name, view_.options.working_directory);
   editor_.get_real_files().check_epoch();
   if (view_.journal.get_versions().contains(path)) return;
+  // With equal attributes, this machine's file would count as the restored original.
+  if (read_attributes(path).kind == FileKind::regular && !has_link_above(path) && !is_irreplaceable(path)) {
+    back_up_file(view_, path);
+    editor_.get_real_files().remove_file(path);
+  }
   KeptVersion original{{FileKind::regular, prefix.mode, prefix.size, prefix.modification_time}, path};
   const std::string location = editor_.get_private_files().allocate_location();
   write_file_atomically(get_system_disk(), location, prefix.content, OpenMode::replace_private);
