@@ -6,18 +6,21 @@ Case: known-1.2-log-starts-anew. Reproduced by a model tester of the part `known
 
 **Cause.** Rank 0 reported a continued file only when it opened it.
 
-**Partial fix.** Rank 0 reports the sizes of the files in its working directory at the start, up to 4,096 entries. A later rank 0 stops
-before it appends to a file whose size differs. The case now ends with that error.
+**Partial fix.** Rank 0 reports the sizes of the files in its working directory at the start, up to 4,096 entries, and the contents of the newest
+writable text files, up to 128 KiB in all. A later rank 0 that lacks such a file adds that content to its journal at the program's first call on
+the path. If its fast-forward has missed the file, it restarts. It stops before it appends to any other file whose size differs.
 
-**Why the run cannot continue.** The rows were on one disk, and the program had not named the file. To survive that, Reprise would have to
+**Why no complete fix exists.** The rows were on one disk, and the program had not named the file. To survive that, Reprise would have to
 replicate every file that the user can write.
 
-**What stays undetected.** A stop must not hit a program that would have removed the file. `if exists: remove` and `if not exists: write the
-header` make the same calls on a machine without the file, so a file that the program has looked for is exempt. So is an open without
-`O_APPEND`: gfortran opens a file in the same way whether it will overwrite it or seek to its end.
+**What stays undetected** without a recorded content. A stop must not hit a program that would have removed the file. `if exists: remove` and `if not
+exists: write the header` make the same calls on a machine without the file, so a file that the program has looked for is exempt. So is an open without
+`O_APPEND`: gfortran opens a file in the same way whether it will overwrite it or seek to its end. A recorded content is not used either if the program has
+missed or listed the file's directory.
 
-**Tests.** The case, `AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine` and
-`AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrOverwritesIt`.
+**Tests.** The case, `ATakeoverContinuesTheSmallLogsOfTheLostMachine`, `AFirstAppendToALargeLogNeedsTheRowsOfTheLostMachine` and
+`AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrOverwritesIt`. The second, and
+`AnAppendBeforeTheFirstCheckpointIsNotRegeneratedWithoutTheEarlierContent`, expected their stops for a log of 4 bytes, which is now continued.
 
-**Cost.** On a local file system, rank 0 of a run on several machines makes up to 4,096 calls of `lstat` in each epoch, and a checkpoint
-grows by up to 120 kB.
+**Cost.** On a local file system, rank 0 of a run on several machines makes up to 4,096 calls of `lstat` in each epoch. A checkpoint
+grows by up to 300 kB, and holds text files that the program may never use.

@@ -1,13 +1,20 @@
-# A directory with a random or dated name differs between nodes and repeats
+# A directory with a random or dated name differed between nodes and repeats
 
-Cases: models-dated-directory-splits-outputs and models-scratch-directory-fails-run, which are expected to fail. Found by a model tester of the part `models`.
+Cases: models-dated-directory-splits-outputs, models-scratch-directory-fails-run and models-scratch-directory-hangs-run, found by a model tester of
+the part `models`; layer-scratch-directory-splits-in-recoveries and layer-job-directory-lacks-earlier-outputs.
 
-**Symptom.** A script runs the model in `work-$(date ...)`. After a resume, the new directory lacks the outputs before the checkpoint, with status 0. In a
-directory of `mktemp -d`, a run of several nodes fails to publish an output, or a node waits for outputs in its own directory.
+**Symptom.** A script runs the model in `work-$(date ...)`. After a resume, the new directory lacked the outputs before the checkpoint, with status 0. In a
+directory of `mktemp -d`, a run of several nodes failed to publish an output, or a node waited for outputs in its own directory.
 
 **Cause.** Each process runs the script and gets its own name. Only the relative paths of outputs are compared between nodes and with the checkpoint.
 
-**Fix.** None. The name comes from the clock or from random bytes, which no process records.
+**Fix.** At its first output, rank 0 notes its directory in the journal. A process whose runtime starts in another directory of its own renames that
+in its view, and keeps the old name as an alias. A node that learns of the difference only at its first output restarts.
 
-**Rejected.** Refusing a resume in another directory than the checkpoint's would stop the scripts that give each job a directory on purpose, which 0.4.0 accepts.
-Nodes may have different working directories too.
+**Cost.** That restart. In a directory of the program, the other nodes wait for rank 0 at the first output of each epoch, on separate disks for 2 s.
+A script that gives each job a directory finds all results in the first job's, to which the last job's name is a link.
+
+**Rejected.** Taking rank 0's directory without outputs: tasks may rely on one for each node. Taking it in a branch or an extension, which would
+overwrite results. Copying the earlier outputs at each resume, whose volume has no bound.
+
+**Not covered.** Nodes that do not share the journal; two such names in one path; a later rename of the directory's parent, which ends the alias.

@@ -172,7 +172,8 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
-  report_executable,  ///< The path is the original of the process's executable.
+  report_base_directory,  ///< Precedes pin_base_directory(). It may rename the working directory.
+  report_executable,      ///< The path is the original of the process's executable.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,

@@ -115,6 +115,10 @@ bool share_offset(int descriptor, int other_descriptor) {
 
 bool has_server() { return get_interface() != nullptr; }
 
+void report_base_directory() {
+  if (has_server()) call_server({Operation::report_base_directory});
+}
+
 bool set_runtime_hooks(const RuntimeHooks& hooks) {
   if (get_interface() == nullptr) return false;
   get_interface()->set_hooks(runtime_hooks = &hooks);

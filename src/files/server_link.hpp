@@ -19,6 +19,8 @@ bool has_server();
 const std::string& get_agent_directory();
 /// After expect_input_records(): whether every file that the run has read still exists. False without a server.
 bool has_all_inputs();
+/// See Operation::report_base_directory.
+void report_base_directory();
 /// Returns false if the process has no server.
 bool set_runtime_hooks(const RuntimeHooks& hooks);
 

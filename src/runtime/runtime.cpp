@@ -11,6 +11,7 @@
 #include <locale>
 
 #include "data/names.hpp"
+#include "files/server_link.hpp"
 #include "platform/base_directory.hpp"
 #include "runtime/forked_child.hpp"
 #include "runtime/frontend.hpp"
@@ -83,7 +84,7 @@ void finish_at_exit(int exit_status, void* /*argument*/) {
 
 }  // namespace
 
-Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {
+Runtime::Runtime() : Runtime((files::report_base_directory(), pin_base_directory(), create_process_context())) {
   if (frontend_->context.supervisor) return;  // The agent reports an exit before the end of the runtime.
   [[maybe_unused]] static const int registration = on_exit(finish_at_exit, nullptr);
   unsupervised_frontend = frontend_.get();

@@ -72,7 +72,10 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           !agent.is_local && agent.output_location == OutputLocation::local,
           config.pin_directory,
           config.is_follower,
-          create_input_log_options(agent, config)};
+          create_input_log_options(agent, config),
+          config.invocation_id,
+          agent.command_hash,
+          !agent.resume_name.empty() || agent.is_changed_program_accepted};
 }
 
 }  // namespace

@@ -42,6 +42,14 @@ void back_up_file(const FileView& view, const std::string& path, const std::stri
   throw Error(fmt::format("cannot keep {} before it is regenerated: {}", view.format_path(path), error.what()));
 }
 
+void back_up_tree(const FileView& view, const std::string& path, const std::string& replacement) {
+  if (!read_attributes(path).is_directory()) return back_up_file(view, path, replacement);
+  for (const auto& [name, kind] : read_directory(path)) {
+    if (!name.starts_with(hidden_name_prefix))
+      back_up_tree(view, Path(path) / name, replacement.empty() ? Path() : Path(replacement) / name);
+  }
+}
+
 void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
   view.journal.read_new_entries({});
   if (view.journal.get_versions().empty() || view.journal.get_writer_epoch() >= final_epoch) return;

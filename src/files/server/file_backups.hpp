@@ -8,6 +8,8 @@ namespace reprise::files {
 /// Keeps the real file `path` in the view's backup directory, if it is a regular file and not a prefix of the file
 /// `replacement`. Throws Error if it cannot.
 void back_up_file(const FileView& view, const std::string& path, const std::string& replacement = {});
+/// The same for all files below a directory.
+void back_up_tree(const FileView& view, const std::string& path, const std::string& replacement = {});
 
 /// Moves the files that an earlier writer has left on this machine to the backup directory, if the writer of
 /// `final_epoch` has completed them on another one.

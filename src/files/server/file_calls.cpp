@@ -153,7 +153,9 @@ bool is_own_executable(const std::string& path) {
 }  // namespace
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
-  return copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
+  FileState file = view_.resolve_path(path, should_follow, access);
+  if (!is_task(access) && copies_.restore_lost_file(file)) file = view_.resolve_path(path, should_follow, access);
+  return copies_.follow_link(std::move(file), access);
 }
 
 FileState FileCalls::resolve_name(const std::string& path, const Access& access) {

@@ -8,6 +8,7 @@
 #include <sys/un.h>
 
 #include "files/process_status.hpp"
+#include "files/server/abandoned_names.hpp"
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
@@ -142,6 +143,10 @@ void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
     outputs_.separate_skipped_outputs();
+    base_directory_.remove_dangling_link();
+    if (!has_succeeded || !view_.journal.is_created()) return;
+    remove_abandoned_names(view_, editor_.get_real_files(), repeated_epochs_.list_epochs());
+    repeated_epochs_.record_success(final_epoch);
   } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
@@ -231,6 +236,7 @@ void FileServer::perform_maintenance() {
   if (!kept_checkpoints.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
     view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_checkpoints.front().position);
   try {
+    repeated_epochs_.record_command();
     copies_.publish_original_sizes();
     const auto now = std::chrono::steady_clock::now();
     if (kept_checkpoints.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
@@ -423,16 +429,19 @@ FileReply FileServer::handle_request(Request request) {
   const Access access = describe_access(request);
   if (request.operation >= Operation::renew_snapshot && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
-  if (request.operation <= Operation::traverse_tree) {
-    if (const auto mounts = ContainerMounts::read_mounts(request.pid))
-      return handle_container_request(request, access, *mounts);
-  }
+  const bool has_path = request.operation <= Operation::traverse_tree;
+  if (const auto mounts = has_path ? ContainerMounts::read_mounts(request.pid) : std::nullopt)
+    return handle_container_request(request, access, *mounts);
   switch (request.operation) {
     case Operation::get_working_directory:
     case Operation::check_variable:
     case Operation::check_child_process:
       return handle_context_request(request, access);
+    case Operation::report_base_directory:
+      base_directory_.select_directory(read_directory_path(request.pid, AT_FDCWD), access);
+      return {};
     case Operation::declare_output:
+      base_directory_.check_output(get_absolute_path(request, 0), access);
       return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
                                               request.flags == O_DIRECTORY, request.size != 0, access)};
     case Operation::prepare_context_change:
@@ -469,11 +478,8 @@ FileReply FileServer::handle_request(Request request) {
       return {};
     case Operation::get_all_records:
       return {.descriptor = create_memory_file(view_.records.encode_known_records(copies_.update_prefixes()))};
-    case Operation::count_changes: {
-      const bool has_open_file = std::ranges::any_of(list_open_files(program_pid_, request.pid),
-                                                     std::bind_front(&FileCalls::is_open_for_writing, &calls_));
-      return {.value = has_open_file ? max_position : editor_.get_change_count()};
-    }
+    case Operation::count_changes:
+      return {.value = count_changes(request.pid)};
     case Operation::get_last_used_path:
       return {.descriptor = create_memory_file(last_used_path_)};
     case Operation::is_agent_pipe:
@@ -492,6 +498,12 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       return handle_path_request(request, access);
   }
+}
+
+std::uint64_t FileServer::count_changes(pid_t pid) const {
+  const bool has_open_file = std::ranges::any_of(list_open_files(program_pid_, pid),
+                                                 std::bind_front(&FileCalls::is_open_for_writing, &calls_));
+  return has_open_file ? max_position : editor_.get_change_count();
 }
 
 FileReply FileServer::handle_context_request(const Request& request, const Access& access) {
@@ -805,6 +817,7 @@ FileReply FileServer::locate_executable(const std::string& path, const Access& a
 
 FileReply FileServer::start_execution(const Request& request) try {
   if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
+  base_directory_.verify_directory();
   if (view_.role.has_rank_zero && !view_.changes.empty()) outputs_.add_declared_outputs();
   // The installation needs the outputs that the new epoch restores.
   const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
@@ -824,11 +837,13 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;
+  copies_.restore_missed_files();
   std::string reopened_files;
   for (const auto& [descriptor, path] : editor_.install_changes(list_open_files(program_pid_, request.pid)))
     reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
   attributes_.install_changes();
   is_installing_ = false;
+  base_directory_.publish_directory();
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
   throw_disk_error(error.code().value(),

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "files/server/base_directory.hpp"
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
 #include "files/server/launch_contexts.hpp"
@@ -70,6 +71,8 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  /// See Operation::count_changes.
+  [[nodiscard]] std::uint64_t count_changes(pid_t pid) const;
   /// For the working directory or a variable.
   FileReply handle_context_request(const Request& request, const Access& access);
   /// For a path call of a process in another mount namespace.
@@ -130,6 +133,8 @@ class FileServer {
   TaskOutputs outputs_{view_, editor_, attributes_};
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
+  RepeatedEpochs repeated_epochs_{view_};
+  BaseDirectory base_directory_{view_, editor_.get_real_files(), calls_, repeated_epochs_};
   LaunchContexts contexts_;
   TaskDirectories task_directories_;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.

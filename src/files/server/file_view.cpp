@@ -171,6 +171,10 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     if (name == "." || name == "..") continue;
 
     const std::string entry_path = directory.path + '/' + name;
+    if (entry_path == directory_alias.first) {
+      names.push_front(get_file_name(directory_alias.second));
+      continue;
+    }
     std::string whole_path = entry_path;
     for (const std::string& later_name : names) whole_path += '/' + later_name;
     if (name == bytecode_cache_name && access.caller.scope != Scope::runtime) {

@@ -27,6 +27,9 @@ struct ViewOptions {
   std::string pin_directory{};     ///< Has a copy of the program's executable under its absolute path.
   bool is_standby = false;         ///< The process has started as a follower, so a new one replaces it if it fails.
   InputLog::Options input_log{};
+  std::uint64_t invocation_id = 0;
+  std::uint64_t command_hash = 0;
+  bool may_start_branch = false;  ///< The user has selected the checkpoint, or accepted a changed program.
 };
 
 class ContainerMounts;
@@ -74,9 +77,10 @@ class FileView {
     std::optional<FileAttributes> original_attributes;
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
     std::uint64_t listing_count = 0;
-    std::uint64_t output_version = 0;        ///< Of the latest output with this path.
-    std::uint64_t output_task_position = 0;  ///< Of the point of that launch which writes the path.
-    std::uint64_t linked_version = 0;        ///< Of the latest output whose path follows this symbolic link.
+    std::uint64_t output_version = 0;                ///< Of the latest output with this path.
+    std::uint64_t output_task_position = 0;          ///< Of the point of that launch which writes the path.
+    std::uint64_t linked_version = 0;                ///< Of the latest output whose path follows this symbolic link.
+    std::uint64_t creation_position = max_position;  ///< Where the program has first created the path.
     bool is_first_output = false;  ///< Nothing had this path before that output, so a real file there is published.
     bool is_output_predicated = false;  ///< The task of that output may have been skipped.
     bool holds_outputs = false;         ///< The directory may be one that a task has created for its output.
@@ -115,6 +119,8 @@ class FileView {
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
   std::set<std::string> trial_paths;  ///< See add_trial_path().
+  /// The first path stands for the second, which has the same parent. See BaseDirectory.
+  std::pair<std::string, std::string> directory_alias;
 
   /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
   /// The symbolic links that it follows are added to `links`.

@@ -7,9 +7,6 @@
 namespace reprise::files {
 namespace {
 
-/// A journal that has no writer after this time is on another file system than the writer's.
-constexpr std::uint64_t claim_timeout_milliseconds = 2000;
-constexpr std::uint64_t progress_timeout_milliseconds = 60'000;
 constexpr std::size_t max_launch_time_count = 16384;
 /// Of the clock from which a file system takes its times.
 constexpr std::int64_t max_clock_tick_nanoseconds = 10'000'000;

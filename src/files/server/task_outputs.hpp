@@ -7,6 +7,10 @@ namespace reprise::files {
 /// Puts the output files of launches into a view, in program order with the changes of code outside tasks.
 class TaskOutputs {
  public:
+  /// A journal that has no writer after this time is on another file system than the writer's.
+  static constexpr std::uint64_t claim_timeout_milliseconds = 2000;
+  static constexpr std::uint64_t progress_timeout_milliseconds = 60'000;
+
   TaskOutputs(FileView& view, ViewEditor& editor, AttributeChanges& attributes)
       : view_(view), editor_(editor), attributes_(attributes) {}
 

@@ -246,11 +246,21 @@ void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
 }
 
-std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) {
+void VersionJournal::write_text_note(const std::string& name, const std::string& text) {
   open_directory();
-  std::error_code error;
-  const Path text = read_symlink(directory_ / "notes" / name, error);
-  return error ? std::nullopt : std::optional(std::strtoull(text.c_str(), nullptr, 10));
+  std::ignore = symlink(text.c_str(), (directory_ / "notes" / name).c_str());
+  unsynced_paths_.insert(directory_ / "notes");
+}
+
+std::string VersionJournal::read_text_note(const std::string& name) {
+  open_directory();
+  std::error_code ignored;
+  return read_symlink(directory_ / "notes" / name, ignored);
+}
+
+std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) {
+  const std::string text = read_text_note(name);
+  return text.empty() ? std::nullopt : std::optional(std::strtoull(text.c_str(), nullptr, 10));
 }
 
 bool VersionJournal::read_new_entries(const std::string& path) {

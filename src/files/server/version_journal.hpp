@@ -72,6 +72,10 @@ class VersionJournal {
   bool read_new_entries(const std::string& path);
   /// Whether this case is a copy that has a file of its own in the place of `path`, outside its working directory.
   bool belongs_to_original_case(const std::string& path);
+  /// Whether this case has been copied or moved, and `path` is outside it, so that the original may still use that.
+  [[nodiscard]] bool is_outside_copy(const std::string& path) const {
+    return !former_directories_.empty() && !is_within(path, working_directory_);
+  }
   /// Throws Error if an older copy has replaced the entries since the checkpoint of select_start() was saved.
   void check_start_epoch();
   /// Returns the last epoch that had a writer, or 0, without creating any file.
@@ -115,6 +119,10 @@ class VersionJournal {
   // Any process may write a note. The first value of a name stays.
   void write_note(const std::string& name, std::uint64_t value);
   std::optional<std::uint64_t> read_note(const std::string& name);
+  /// The next checkpoint makes this one durable.
+  void write_text_note(const std::string& name, const std::string& text);
+  /// Returns an empty text if the note is missing.
+  std::string read_text_note(const std::string& name);
 
   // For the writer. These throw Error if the journal cannot be written.
 

@@ -139,6 +139,8 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
       retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
   if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
+  if (file.source == FileSource::original && !file.exists())
+    view_.usages[file.path].creation_position = access.caller.position;
   if (!view_.role.is_writer()) return;
   // An earlier writer has been here.
   if ((file.source == FileSource::original || !file.exists()) && view_.journal.get_versions().contains(file.path) &&

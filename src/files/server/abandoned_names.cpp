@@ -1,0 +1,50 @@
+#include "files/server/abandoned_names.hpp"
+
+#include "files/server/file_backups.hpp"
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// What the writers have created in one directory at one position, without the names that they have in common.
+struct Creations {
+  std::map<std::uint64_t, std::vector<std::string>> old_paths;  ///< By epoch.
+  std::size_t new_count = 0;
+  bool has_new_result = false;  ///< A new name still exists, so any of the old ones may be a result too.
+};
+
+}  // namespace
+
+void remove_abandoned_names(FileView& view, RealFiles& real_files,
+                            const std::vector<std::uint64_t>& repeated_epochs) try {
+  if (repeated_epochs.empty()) return;
+  std::map<std::pair<std::string, std::uint64_t>, Creations> groups;
+  for (const auto& [path, versions] : view.journal.get_versions()) {
+    const auto original = versions.find(0);
+    if (original == versions.end() || original->second.exists() || !original->second.is_changed_by_program) continue;
+    const std::uint64_t epoch = original->second.epoch;
+    const auto change = view.changes.find(path);
+    if (change == view.changes.end()) {
+      groups[{get_parent_path(path), original->second.end_position}].old_paths[epoch].push_back(path);
+    } else if (epoch == view.role.epoch) {
+      Creations& creations = groups[{get_parent_path(path), view.usages[path].creation_position}];
+      ++creations.new_count;
+      creations.has_new_result |= change->second.kind != FileKind::absent;
+    }
+  }
+  for (const auto& [key, creations] : groups) {
+    for (const auto& [epoch, paths] : creations.old_paths) {
+      if (creations.has_new_result || paths.size() > creations.new_count ||
+          std::ranges::count(repeated_epochs, epoch) == 0)
+        continue;
+      for (const std::string& path : paths) {
+        if (!read_attributes(path).exists() || has_link_above(path) || view.journal.is_outside_copy(path)) continue;
+        back_up_tree(view, path);
+        real_files.remove_tree(path);
+      }
+    }
+  }
+} catch (const std::runtime_error&) {  // The remaining entries only take up space.
+}
+
+}  // namespace reprise::files

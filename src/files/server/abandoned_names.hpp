@@ -1,0 +1,12 @@
+#pragma once
+
+#include "files/server/file_storage.hpp"
+
+namespace reprise::files {
+
+/// For the writer, after the run has succeeded. Moves the temporary files and directories of `repeated_epochs` to the
+/// backups. An entry is temporary if the program has not used its name again, and has instead created and removed a new
+/// name, at the same position and in the same directory.
+void remove_abandoned_names(FileView& view, RealFiles& real_files, const std::vector<std::uint64_t>& repeated_epochs);
+
+}  // namespace reprise::files

@@ -1,0 +1,41 @@
+#include "files/server/repeated_epochs.hpp"
+
+#include <fmt/format.h>
+
+namespace reprise::files {
+namespace {
+
+std::string get_invocation_note_name(std::uint64_t epoch) { return fmt::format("invocation-{}", epoch); }
+std::string get_command_note_name(std::uint64_t epoch) { return fmt::format("command-{}", epoch); }
+std::string get_success_note_name(std::uint64_t epoch) { return fmt::format("success-{}", epoch); }
+
+}  // namespace
+
+void RepeatedEpochs::record_command() {
+  const ViewRole& role = view_.role;
+  if (!role.is_writer() || view_.journal.get_writer_epoch() != role.epoch ||
+      std::exchange(recorded_epoch_, role.epoch) == role.epoch)
+    return;
+  view_.journal.write_note(get_command_note_name(role.epoch), view_.options.command_hash);
+  view_.journal.write_note(get_invocation_note_name(role.epoch), view_.options.invocation_id);
+}
+
+void RepeatedEpochs::record_success(std::uint64_t epoch) { view_.journal.write_note(get_success_note_name(epoch), 1); }
+
+std::vector<std::uint64_t> RepeatedEpochs::list_epochs() {
+  std::vector<std::uint64_t> epochs;
+  VersionJournal& journal = view_.journal;
+  std::uint64_t invocation_id = view_.options.invocation_id;
+  for (std::uint64_t epoch = view_.role.epoch; epoch-- > 1 && !journal.read_note(get_success_note_name(epoch));) {
+    const std::optional<std::uint64_t> id = journal.read_note(get_invocation_note_name(epoch));
+    if (!id) continue;
+    if (std::exchange(invocation_id, *id) != *id &&
+        (view_.options.may_start_branch || epoch < view_.role.start_epoch ||
+         journal.read_note(get_command_note_name(epoch)) != view_.options.command_hash))
+      break;
+    epochs.push_back(epoch);
+  }
+  return epochs;
+}
+
+}  // namespace reprise::files
