@@ -40,6 +40,11 @@ bool ends_with_dots(const std::string& path) {
   return name == "." || name == "..";
 }
 
+/// The writer, or a failed epoch, may have put a symbolic link in the place of any directory in `path`.
+bool is_real_directory(const std::string& path) {
+  return read_attributes(path).is_directory() && !has_link_above(path);
+}
+
 bool is_direct(const FileState& file) { return file.source == FileSource::direct; }
 bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
 bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
@@ -170,7 +175,7 @@ FileState FileCalls::find_existing_file(const std::string& path, bool should_fol
 }
 
 std::string FileCalls::locate_directory(const FileState& directory) {
-  if (view_.role.is_writer() && read_attributes(directory.path).is_directory()) return directory.path;
+  if (view_.role.is_writer() && is_real_directory(directory.path)) return directory.path;
   return editor_.get_directory_attributes().get_proxy(directory);
 }
 
@@ -654,7 +659,8 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
 FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
-  const FileState file = find_open_file(deferred->second, access);
+  FileState file = find_open_file(deferred->second, access);
+  file.linked_path = deferred->second.linked_path;
   if (file.is_versioned() && file.exists()) open_content(view_.record_read(file, access), O_PATH);
   return {};
 }
@@ -769,10 +775,11 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   if (!file.exists()) throw_errno(ENOENT);
   if (file.is_directory()) {
     if (file.source == FileSource::task) return {.text = file.path};
-    const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
+    const bool is_real = file.source == FileSource::original && is_real_directory(file.path);
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
   }
+  file.linked_path.clear();  // ProgramIdentity compares the code.
   const bool is_generated = file.source != FileSource::original;
   if (needs_snapshot(file, access)) {
     std::string location =

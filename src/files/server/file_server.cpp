@@ -146,7 +146,7 @@ void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
     base_directory_.remove_dangling_link();
     if (!has_succeeded || !view_.journal.is_created()) return;
     remove_abandoned_names(view_, editor_.get_real_files(), repeated_epochs_.list_epochs());
-    repeated_epochs_.record_success(final_epoch);
+    view_.journal.record_success(final_epoch);
   } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
@@ -441,9 +441,7 @@ FileReply FileServer::handle_request(Request request) {
       base_directory_.select_directory(read_directory_path(request.pid, AT_FDCWD), access);
       return {};
     case Operation::declare_output:
-      base_directory_.check_output(get_absolute_path(request, 0), access);
-      return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
-                                              request.flags == O_DIRECTORY, request.size != 0, access)};
+      return declare_output(request, access);
     case Operation::prepare_context_change:
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
@@ -498,6 +496,13 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       return handle_path_request(request, access);
   }
+}
+
+FileReply FileServer::declare_output(const Request& request, const Access& access) {
+  const std::string path = get_absolute_path(request, 0);
+  base_directory_.check_output(path, access);
+  return {.text =
+              outputs_.declare_output(path, request.value, request.flags == O_DIRECTORY, request.size != 0, access)};
 }
 
 std::uint64_t FileServer::count_changes(pid_t pid) const {

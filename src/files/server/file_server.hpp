@@ -71,6 +71,7 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  FileReply declare_output(const Request& request, const Access& access);
   /// See Operation::count_changes.
   [[nodiscard]] std::uint64_t count_changes(pid_t pid) const;
   /// For the working directory or a variable.

@@ -63,6 +63,7 @@ struct FileState : FileAttributes {
     std::uint64_t record_count = 0;  ///< Of the ContentHistory, when the copy was made.
   };
   std::optional<Origin> origin{};
+  std::string linked_path{};  ///< The path of the call, if it has followed symbolic links, and only original ones.
 
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };

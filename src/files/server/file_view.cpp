@@ -112,7 +112,8 @@ std::uint64_t FileView::get_legacy_output_key(const FileState& file) const {
 
 void FileView::remove_temporary_file(const std::string& path) {
   if (changes.contains(path)) return;  // This process has chosen the same name.
-  back_up_file(*this, path);
+  // An earlier invocation may have ended with results in a temporary directory.
+  (records.is_resume() ? back_up_tree : back_up_file)(*this, path, {});
   std::error_code ignored;
   std::filesystem::remove_all(path, ignored);
 }
@@ -159,7 +160,9 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
   std::deque<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   should_follow |= path.ends_with('/');
   std::vector<FileState> states{{{FileKind::directory}}};
-  for (int symlink_count = 0; !names.empty();) {
+  int symlink_count = 0;
+  bool are_links_original = true;
+  while (!names.empty()) {
     const FileState& directory = states.back();
     if (!directory.is_directory() && access.caller.scope != Scope::runtime) {
       record_lookup(directory, access);
@@ -194,6 +197,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
       continue;
     }
     if (++symlink_count > max_symlink_count) throw_errno(ELOOP);
+    are_links_original &= state.source == FileSource::original && state.first_path == state.path;
     if (links != nullptr) links->push_back(state);
     std::error_code error;
     const std::string target = std::filesystem::read_symlink(state.location, error);
@@ -205,6 +209,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
   }
   FileState state = std::move(states.back());
   if (path.ends_with('/') && state.exists() && !state.is_directory()) throw_errno(ENOTDIR);
+  if (symlink_count != 0 && are_links_original && state.first_path == state.path) state.linked_path = path;
   if (state.path.empty()) state.path.push_back('/');
   if (state.path == "/" || state.kind == FileKind::special) state.source = FileSource::direct;
   return state;
@@ -306,7 +311,7 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
 
 void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const {
   static_cast<FileAttributes&>(file) = kept;
-  file.is_complete = kept.is_complete;
+  file.is_complete = kept.is_complete || (kept.is_directory() && has_link_above(file.path + '/'));
   file.is_kept = true;
   file.location = journal.get_content_path(kept);
   if (file.location.empty() && kept.end_position == max_position &&
@@ -740,7 +745,9 @@ FileState FileView::require_content(FileState file, const Access& access) {
 FileState FileView::record_read(const FileState& file, const Access& access, bool is_declared) {
   check_original(file, true);
   FileState located_file = require_content(file, access);
-  if (is_input(located_file)) records.record_read(located_file, access.caller.position, is_declared);
+  if (!is_input(located_file)) return located_file;
+  records.record_read(located_file, access.caller.position, is_declared);
+  if (access.caller.scope == Scope::program) records.record_link(located_file, access.caller.position);
   return located_file;
 }
 

@@ -88,6 +88,7 @@ class FileView {
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;
+    bool has_changed_entries = false;
     bool is_observed = false;
     bool is_read = false;
     bool is_read_by_program = false;

@@ -20,6 +20,8 @@ constexpr const char* skipped_versions_key = "..";
 constexpr const char* directories_key = ".";
 constexpr const char* output_use_key = "./";
 constexpr const char* resumes_key = "../";
+/// Ends the key of a record of InputRecords::record_link().
+constexpr const char* link_key_suffix = "//";
 
 constexpr std::size_t max_former_directory_count = 16;
 
@@ -93,6 +95,21 @@ void InputRecords::record_read(const FileState& file, std::uint64_t position, bo
   record.is_declared |= is_declared;
   add_own_record(file.first_path, record);
   if (role_.has_rank_zero) hashes_.start_hashing(file.location, record.fingerprint);
+}
+
+void InputRecords::record_link(const FileState& file, std::uint64_t position) {
+  const std::string key = file.linked_path + link_key_suffix;
+  const auto target = own_records_.find(file.first_path);
+  if (file.linked_path.empty() || target == own_records_.end() || !target->second.is_read() ||
+      !link_targets_.try_emplace(key, file.first_path).second)
+    return;
+  add_own_record(key,
+                 {.present_position = position, .read_position = position, .fingerprint = target->second.fingerprint});
+}
+
+const std::string& InputRecords::get_target(const std::string& path) const {
+  const auto target = link_targets_.find(path);
+  return target != link_targets_.end() ? target->second : path;
 }
 
 void InputRecords::add_own_record(const std::string& path, InputRecord record) {
@@ -172,7 +189,9 @@ void InputRecords::verify_fingerprint(const std::string& path, const InputRecord
       (!is_same_file_system || record.fingerprint.modification_time == known.fingerprint.modification_time)) {
     return;
   }
-  verify_content(find_original_(path), known, may_have_grown);
+  FileState file = find_original_(get_target(path));
+  file.first_path = path;  // For the message.
+  verify_content(file, known, may_have_grown);
   if (!has_equal_content(record.fingerprint, known.fingerprint)) refuse_input(path, known, "its content differs");
 }
 
@@ -193,8 +212,8 @@ void InputRecords::verify_content(const FileState& file, InputRecord& known, boo
 
 void InputRecords::refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const {
   throw ChangedInputError(fmt::format("the input file {} has changed, or differs between nodes: {}. Restore it{}",
-                                      shorten_path(path, working_directory_), cause,
-                                      known.is_declared ? "" : ", or pass --resume --accept-changed-program"));
+                                      shorten_path(path.substr(0, path.find_last_not_of('/') + 1), working_directory_),
+                                      cause, known.is_declared ? "" : ", or pass --resume --accept-changed-program"));
 }
 
 void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {
@@ -228,8 +247,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     for (std::uint64_t* first : {&known.absent_position, &known.present_position, &known.read_position}) {
       if (*first >= position) *first = max_position;
     }
-    if (is_resume && known.is_read()) read_paths_.insert(path);
-    const bool is_accepted = role_.is_changed_input_accepted || accepted_paths_.contains(path);
+    if (is_resume && known.is_read() && !path.ends_with(link_key_suffix)) read_paths_.insert(path);
+    const bool is_accepted = role_.is_changed_input_accepted || accepted_paths_.contains(get_target(path));
     if (is_resume && is_accepted && !known.is_declared && known.is_present()) known = {};
   }
   std::erase_if(known_records_,
@@ -245,7 +264,9 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   journal_.read_new_entries({});
   // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.
   for (auto& [path, known] : known_records_) {
-    if (!known.is_read() || journal_.get_versions().contains(path) || assumed_paths_.contains(path)) continue;
+    if (!known.is_read() || journal_.get_versions().contains(path) || assumed_paths_.contains(path) ||
+        path.ends_with(link_key_suffix))
+      continue;
     // In a copy of a case, this may be the file of the original. It is compared if the program reads it again.
     if (std::ranges::any_of(
             list_moved_paths(shorten_path(path, working_directory_), former_directories_, working_directory_),

@@ -81,6 +81,8 @@ class InputRecords {
 
   void record_lookup(const FileState& file, std::uint64_t position);
   void record_read(const FileState& file, std::uint64_t position, bool is_declared);
+  /// Follows record_read(). Repeats that record for FileState::linked_path, which the user may point at another file.
+  void record_link(const FileState& file, std::uint64_t position);
   /// A later expect_records() of a resume drops the record of `path`, unless that is a declared input.
   void accept_change(const std::string& path) { accepted_paths_.insert(path); }
   /// The executable of the runtime's process is no input, because ProgramIdentity compares and pins it.
@@ -131,6 +133,8 @@ class InputRecords {
   void add_own_record(const std::string& path, InputRecord record);
   /// Repeats the known records of files outside the working directory for the paths to which they may have moved.
   void add_moved_records();
+  /// The file that the record `path` stands for in this process.
+  [[nodiscard]] const std::string& get_target(const std::string& path) const;
   void verify_record(const std::string& path, const InputRecord& record);
   void verify_logged_read(const std::string& path, const InputRecord& record);
   void verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known, bool may_have_grown);
@@ -153,6 +157,7 @@ class InputRecords {
   Records own_records_;
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
   WriterRecords writer_records_;
+  std::map<std::string, std::string> link_targets_;  ///< By the key of a record of record_link().
   std::set<std::string> unsent_paths_;
   std::set<std::string> accepted_paths_;
   std::set<std::string> paths_changed_by_tasks_;

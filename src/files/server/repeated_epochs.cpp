@@ -7,7 +7,6 @@ namespace {
 
 std::string get_invocation_note_name(std::uint64_t epoch) { return fmt::format("invocation-{}", epoch); }
 std::string get_command_note_name(std::uint64_t epoch) { return fmt::format("command-{}", epoch); }
-std::string get_success_note_name(std::uint64_t epoch) { return fmt::format("success-{}", epoch); }
 
 }  // namespace
 
@@ -20,13 +19,11 @@ void RepeatedEpochs::record_command() {
   view_.journal.write_note(get_invocation_note_name(role.epoch), view_.options.invocation_id);
 }
 
-void RepeatedEpochs::record_success(std::uint64_t epoch) { view_.journal.write_note(get_success_note_name(epoch), 1); }
-
 std::vector<std::uint64_t> RepeatedEpochs::list_epochs() {
   std::vector<std::uint64_t> epochs;
   VersionJournal& journal = view_.journal;
   std::uint64_t invocation_id = view_.options.invocation_id;
-  for (std::uint64_t epoch = view_.role.epoch; epoch-- > 1 && !journal.read_note(get_success_note_name(epoch));) {
+  for (std::uint64_t epoch = view_.role.epoch; epoch-- > 1 && !journal.has_succeeded(epoch);) {
     const std::optional<std::uint64_t> id = journal.read_note(get_invocation_note_name(epoch));
     if (!id) continue;
     if (std::exchange(invocation_id, *id) != *id &&

@@ -12,8 +12,6 @@ class RepeatedEpochs {
 
   /// Has an effect once in each epoch of a writer that has claimed the journal.
   void record_command();
-  /// The run has succeeded in `epoch`.
-  void record_success(std::uint64_t epoch);
   /// The latest first.
   std::vector<std::uint64_t> list_epochs();
 

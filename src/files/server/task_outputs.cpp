@@ -176,6 +176,10 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
       is_obstructed = true;
     }
   }
+  if (is_writer && is_store) {
+    for (const auto& [member_path, versions] : get_descendants(journal.get_versions(), resolved_path))
+      journal.clear_temporary_flag(member_path);
+  }
   if (is_writer && journal.get_writer_position() < editor_.get_end_position()) {
     editor_.get_real_files().check_epoch();
     journal.set_writer_position(editor_.get_end_position());
@@ -233,9 +237,12 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode);
     }
     const auto member_usages = get_descendants(view_.usages, file.path);
-    const bool is_used = view_.usages[file.path].is_observed ||
-                         (file.source == FileSource::original && editor_.may_be_forgotten(file.path)) ||
-                         std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_observed; });
+    const bool is_original = file.source == FileSource::original;
+    const auto is_needed = [&](const FileView::Usage& usage) {
+      return usage.is_observed || (is_original && usage.has_changed_entries);
+    };
+    const bool is_used = is_needed(view_.usages[file.path]) || (is_original && editor_.may_be_forgotten(file.path)) ||
+                         std::ranges::any_of(member_usages, [&](const auto& entry) { return is_needed(entry.second); });
     // Other nodes read the other chunks of a store.
     const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
     const bool is_noticeable = file.source == FileSource::original &&

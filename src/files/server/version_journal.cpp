@@ -55,6 +55,7 @@ constexpr const char* start_time_note_name = "start-time";
 
 /// Each checkpoint of `epoch` that follows this note also follows an fsync of the claim.
 std::string get_claim_note_name(std::uint64_t epoch) { return fmt::format("claim-{}", epoch); }
+std::string get_success_note_name(std::uint64_t epoch) { return fmt::format("success-{}", epoch); }
 
 /// The note is 1 if the entries of `path` also count for `moved_path`.
 std::string get_move_note_name(const std::string& path, const std::string& moved_path) {
@@ -245,6 +246,10 @@ void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   std::error_code error;
   fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
 }
+
+void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_success_note_name(epoch), 1); }
+
+bool VersionJournal::has_succeeded(std::uint64_t epoch) { return read_note(get_success_note_name(epoch)).has_value(); }
 
 void VersionJournal::write_text_note(const std::string& name, const std::string& text) {
   open_directory();
@@ -510,11 +515,14 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
     if (path.filename().string().starts_with("fence-")) remove_all(path);
   }
   fs::create_directory(get_fence_directory());
+  std::uint64_t success_epoch = epoch;
+  while (success_epoch != 0 && !has_succeeded(success_epoch)) --success_epoch;
   std::set<std::string> content_names;
   for (const auto& [path, versions] : versions_) {
     for (const auto& [position, version] : versions) {
       content_names.insert(version.content_name);
-      if (version.is_temporary && !belongs_to_original_case(path)) remove_temporary_file_(path);
+      if (version.is_temporary && version.epoch > success_epoch && !belongs_to_original_case(path))
+        remove_temporary_file_(path);
     }
   }
   for (const KeptVersion& version : other_versions_) content_names.insert(version.content_name);

@@ -133,6 +133,7 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   const bool is_moved = retirement == Retirement::moved;
   wait_for_linked_outputs(file, access);
   directory_attributes_.keep_time(get_parent_path(file.path));
+  view_.usages[get_parent_path(file.path)].has_changed_entries = true;
   // A further link of a file that stays would be visible to the program.
   keep_for_tasks(
       file, access.caller.position,
@@ -289,7 +290,10 @@ void ViewEditor::create_directory(const FileState& file, const Access& access, m
 
 void ViewEditor::remove_entry(const FileState& file, const Access& access) {
   if (file.is_directory()) directory_attributes_.keep_time(file.path);
-  retire_entry(file, access);
+  // The journal has all former entries of an empty directory, so a real one that appears later is no original.
+  FileState retired_file = file;
+  retired_file.is_complete |= file.is_directory() && file.source == FileSource::original;
+  retire_entry(retired_file, access);
   remove_store_part(view_, file);
   note_removed_original(view_, file, access.caller.position);
   if (changes_real_entries()) real_files_.remove_file(file.path);
