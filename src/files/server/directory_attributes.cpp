@@ -46,16 +46,25 @@ void DirectoryAttributes::keep_time(const std::string& directory) {
 }
 
 void DirectoryAttributes::prepare_mode_change(const FileState& directory) {
-  const FileAttributes real = read_attributes(directory.path);
   if (!view_.role.is_writer()) {
     changed_proxies_.insert(get_proxy(directory));
     return;
   }
   real_files_.check_epoch();
   keep_time(directory.path);
-  const std::uint64_t key = get_key(directory.path);
-  if (real.is_directory() && view_.journal.find_first_attributes(key) == nullptr)
-    view_.journal.add_first_attributes(directory.path, key, real);
+  keep_mode(directory.path);
+}
+
+void DirectoryAttributes::keep_mode(const std::string& path) {
+  const FileAttributes real = read_attributes(path);
+  if (!real.is_directory() || view_.journal.find_first_attributes(get_key(path)) != nullptr) return;
+  view_.journal.add_first_attributes(path, get_key(path),
+                                     has_replaced_original(path) ? *view_.journal.find_version(path, 0) : real);
+}
+
+bool DirectoryAttributes::has_replaced_original(const std::string& path) const {
+  const KeptVersion* original = view_.journal.find_version(path, 0);
+  return original != nullptr && original->is_directory() && view_.changes.contains(path);
 }
 
 void DirectoryAttributes::forget_directory(const std::string& path) {
@@ -65,14 +74,17 @@ void DirectoryAttributes::forget_directory(const std::string& path) {
 
 void DirectoryAttributes::make_writable() {
   for (const auto& [key, first] : view_.journal.get_first_attributes()) {
-    if (key == get_key(first.path)) final_modes_[first.path] = first.mode;
+    if (key != get_key(first.path)) continue;
+    final_modes_[first.path] = first.mode;
+    if (const std::string* proxy = private_files_.find_proxy(first.path);
+        proxy != nullptr && has_replaced_original(first.path))
+      changed_proxies_.insert(*proxy);
   }
   for (const std::string& proxy : changed_proxies_) {
     const std::string path = private_files_.translate_proxy(proxy);
     const FileAttributes real = read_attributes(path);
     if (path == proxy || (real.is_directory() && !is_owned(path))) continue;
-    if (real.is_directory() && view_.journal.find_first_attributes(get_key(path)) == nullptr)
-      view_.journal.add_first_attributes(path, get_key(path), real);
+    keep_mode(path);
     // A proxy does not inherit the setgid bit.
     const mode_t inherited_bits = view_.changes.contains(path) ? real.mode & S_ISGID : 0;
     final_modes_[path] = read_attributes(proxy).mode | inherited_bits;

@@ -30,6 +30,10 @@ class DirectoryAttributes {
   void install_modes();
 
  private:
+  /// For the writer. Adds the first mode of the directory `path` to the journal.
+  void keep_mode(const std::string& path);
+  /// Whether the program has removed or renamed an original directory at `path`.
+  [[nodiscard]] bool has_replaced_original(const std::string& path) const;
   [[nodiscard]] std::uint64_t get_key(const std::string& path) const;
   [[nodiscard]] std::string get_time_note_name(const std::string& path) const;
 

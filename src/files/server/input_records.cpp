@@ -137,7 +137,11 @@ void InputRecords::exclude_executable(const std::string& path) {
 }
 
 void InputRecords::record_task_change(const std::string& path) {
-  if (own_records_.contains(path) && paths_changed_by_tasks_.insert(path).second) log_.exclude_path(path);
+  if (!own_records_.contains(path) || !paths_changed_by_tasks_.insert(path).second) return;
+  log_.exclude_path(path);
+  for (const auto& [key, target] : link_targets_) {
+    if (target == path) log_.exclude_path(key);
+  }
 }
 
 void InputRecords::start_execution() {
