@@ -1,6 +1,6 @@
 # Another hard link got the content only when the run succeeded
 
-Cases: `known-1.4-hard-link-updated-late`, and `layer-hard-link-stays-old-after-kill`, which is open.
+Cases: `known-1.4-hard-link-updated-late`, and `layer-hard-link-stays-old-after-kill`, which still fails if the kill precedes the update.
 Found by a model tester of the part `known`.
 
 ## How it showed
@@ -13,7 +13,8 @@ The original inodes were updated only for status 0.
 
 ## Fix
 
-They are updated at every end that the agent sees.
+They are updated at every end that the agent sees. The inode of a log that the program appends to without having read it also gets the new
+bytes at each acknowledged checkpoint, when no node needs its old length any more.
 
 ## Test
 
@@ -21,11 +22,11 @@ The case.
 
 ## Cost
 
-None.
+One more copy of such a log, since a run in a case that `cp -al` has cloned may extend the same inode.
 
 ## Rejected and left open
 
-Open: during the run, and after the agent is killed, the other link has the old content.
+Open: after the agent is killed, the other link lacks the rows since the last checkpoint, and all other kinds of changes, until a resume ends.
 
-Two ways were considered and not built. Writing such a file in place would show the change too early to a task that reads another link, whose directory
-rank 0 does not know, and each recovery must still give the path a new inode. Updating the inode at each checkpoint has the first problem too.
+No complete fix exists. Writing in place would let a paused former rank 0 append to the final file, since its descriptor cannot be revoked and the
+unknown links cannot get a new inode. Overwriting the inode at each checkpoint would change a file that a follower is still reading.

@@ -17,3 +17,4 @@ On a file system that all nodes share, excluding nodes may not help, so the fift
 
 **Open.** stress-transient-full-disk has one node, whose fast-forward needs 200 MiB of 150. No other node can take over. Waiting for space was not built: a batch job would hold its
 allocation, where the stop names the file and can be resumed.
+Sharing blocks with the real file would not help either: the two copies exist at once, and the older one differs from it.

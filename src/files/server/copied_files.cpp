@@ -357,6 +357,32 @@ bool CopiedFiles::is_linked_with_original_case(const std::string& path, const st
   });
 }
 
+void CopiedFiles::add_appended_file(const FileState& original) {
+  if (original.source != FileSource::original || original.link_count < 2) return;
+  appended_keys_[view_.get_content_key(original)] = view_.role.is_writer();
+  // A run in another case may extend the same inode.
+  if (view_.role.is_writer()) view_.journal.separate_contents(view_.journal.get_inode_path(original.inode));
+}
+
+void CopiedFiles::extend_inodes(std::uint64_t position) {
+  if (!view_.role.is_writer()) return;
+  for (auto& [key, is_separated] : appended_keys_) {
+    const auto& [original, copy_position] = copies_.at(key);
+    const std::string inode_path = view_.journal.get_inode_path(original.inode);
+    const FileState copy = find_copy(key);
+    const std::uint64_t size = read_attributes(inode_path).size;
+    if (copy_position >= position || copy.size <= size || !has_kept_inode(original) ||
+        is_linked_with_original_case(original.first_path, inode_path) ||
+        hash_prefix(copy.location, size) != hash_prefix(inode_path, size))
+      continue;
+    editor_.get_real_files().check_epoch();
+    if (!is_separated) view_.journal.separate_contents(inode_path);
+    is_separated = true;
+    // A writer that returns from a pause only repeats these bytes at their offset.
+    copy_range(open_path(copy.location, O_RDONLY), size, copy.size - size, open_path(inode_path, O_WRONLY), size);
+  }
+}
+
 void CopiedFiles::restore_inodes() {
   for (const auto& [key, copy] : copies_) {
     const std::string inode_path = view_.journal.get_inode_path(copy.original.inode);

@@ -66,6 +66,11 @@ class CopiedFiles {
   void verify_prefixes();
   /// Calls keep_inode() for the originals that a fast-forward has copied.
   void keep_inodes();
+  /// The copy of `original` was made for an append, and the program has not read that file.
+  void add_appended_file(const FileState& original);
+  /// For the writer, once all nodes have passed `position`. Adds the new bytes of those files to their kept inodes, so
+  /// that the other hard links have them if the run is killed.
+  void extend_inodes(std::uint64_t position);
   /// For the writer, once all nodes have ended. Writes the copies to the kept inodes, which get their paths back.
   void restore_inodes();
 
@@ -109,6 +114,8 @@ class CopiedFiles {
   std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
   std::size_t remapped_count_ = 0;  ///< request_remapping() is complete for this many of them.
   std::set<std::uint64_t> linked_keys_;
+  /// Of add_appended_file(), each with whether the journal no longer uses its inode.
+  std::map<std::uint64_t, bool> appended_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 
   /// The inodes and times of the files in `linked_keys_`. A skipped launch gives such a file another content key.

@@ -519,6 +519,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     if (file.is_versioned()) {
       copies_.add_copy(file, is_truncated, access);
+      if (is_unread && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) copies_.add_appended_file(file);
       const TaskInputs::Copy copy{get_snapshot_token(view_.resolve_path(file.path, false, internal_access)),
                                   access.caller.position};
       if (const std::uint64_t token = task_inputs_.add_copy(view_.get_content_key(file), copy))

@@ -246,7 +246,9 @@ void FileServer::perform_maintenance() {
     editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
     view_.journal.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
-  } catch (const std::exception&) {  // The contents only take up space.
+    copies_.extend_inodes(kept_checkpoints.front().position);
+  } catch (const std::exception&) {  // The contents only take up space, and the end of the run updates the inodes.
+  } catch (const RetryRequest&) {    // A later epoch has a writer.
   }
 }
 
