@@ -20,6 +20,7 @@ namespace {
 constexpr int max_symlink_count = 40;
 /// A task of another node may be about to read a replaced file. One up to this size is copied if it cannot be linked.
 constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
+constexpr const char* store_note_kind = "store";
 constexpr const char* task_read_note_kind = "read";
 /// The token of the journal of the writer, once that has used an output.
 constexpr const char* token_note_name = "journal-token";
@@ -266,7 +267,7 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   } else if (file.is_directory()) {
     // The real path may still, or already, be a link to another directory.
     file.is_complete = (directory.source == FileSource::program && directory.is_complete) ||
-                       read_attributes(file.path).kind == FileKind::symlink;
+                       read_attributes(file.path).kind == FileKind::symlink || may_hold_later_store(file.path);
   }
   return file;
 }
@@ -818,6 +819,15 @@ bool FileView::holds_outputs(const std::string& directory) const {
 void FileView::announce_absence(const FileState& file) {
   if (role.is_executing && file.source == FileSource::original && !file.exists() && file.first_path == file.path)
     journal.write_note(get_note_name("absent", file.path), skipped_position);
+}
+
+void FileView::announce_store(const std::string& path) {
+  journal.write_note(get_note_name(store_note_kind, path), role.epoch);
+}
+
+bool FileView::may_hold_later_store(const std::string& path) {
+  return role.epoch > 1 && skipped_position == 0 &&
+         journal.read_note(get_note_name(store_note_kind, path)).value_or(role.epoch) < role.epoch;
 }
 
 void FileView::announce_directories(const std::string& path, std::uint64_t position) {

@@ -164,6 +164,10 @@ class FileView {
   void keep_tree(FileState file, const Retention& retention);
   /// `file` is absent until an output takes its path. Tells the repeats of this node's tasks, which have seen that.
   void announce_absence(const FileState& file);
+  /// For the writer. A saved store is about to replace the program's directory `path`.
+  void announce_store(const std::string& path);
+  /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
+  bool may_hold_later_store(const std::string& path);
   /// Tells the other nodes that this one may create the real directories above `path` before they get to `position`.
   void announce_directories(const std::string& path, std::uint64_t position);
   [[nodiscard]] std::string format_path(const std::string& path) const {

@@ -558,6 +558,20 @@ void ViewEditor::restore_ended_output(const std::string& path, std::uint64_t ver
   }
 }
 
+void ViewEditor::remove_later_members(const std::string& directory) {
+  for (const auto& [name, kind] : read_directory(directory)) {
+    const std::string path = Path(directory) / name;
+    const auto change = view_.changes.find(path);
+    if (change == view_.changes.end() && !name.starts_with(hidden_name_prefix)) {
+      back_up_tree(view_, path);
+      real_files_.remove_tree(path);
+    } else if (change != view_.changes.end() && change->second.source == FileSource::program &&
+               kind == FileKind::directory) {
+      remove_later_members(path);
+    }
+  }
+}
+
 void ViewEditor::install_removal(const std::string& path, const FileView::Change& change) {
   // Another file in the place of a removed original is the user's, or one that the program will write again.
   const FileAttributes real = read_attributes(path);
@@ -585,6 +599,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   for (auto& [path, change] : view_.changes) {
     if (change.source == FileSource::program && change.kind == FileKind::directory) {
       directory_attributes_.install_directory(path);
+      if (view_.may_hold_later_store(path)) remove_later_members(path);
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
       if (change.kind == FileKind::fifo) continue;  // One end may be open, and the real one may be a copy.

@@ -120,6 +120,8 @@ class ViewEditor {
   /// Puts back the output at `path`, or its members, that an earlier invocation has ended after this epoch's
   /// checkpoint.
   void restore_ended_output(const std::string& path, std::uint64_t version);
+  /// Removes the real entries below the program's `directory` that the view lacks.
+  void remove_later_members(const std::string& directory);
   void install_removal(const std::string& path, const FileView::Change& change);
   /// A copy that equals an earlier writer's file gets the time of that, so that it stays older than the outputs that
   /// followed it. The copies that the program has written before it stay older too.
