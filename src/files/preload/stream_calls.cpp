@@ -228,6 +228,29 @@ int fprintf(FILE* stream, const char* format, ...) {
   return result;
 }
 
+int __vprintf_chk(int level, const char* format, va_list arguments) {
+  return __vfprintf_chk(stdout, level, format, arguments);
+}
+
+int __printf_chk(int level, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = __vfprintf_chk(stdout, level, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+int reprise_print_arguments(const char* format, va_list arguments) { return vfprintf(stdout, format, arguments); }
+REPRISE_ALIAS(vprintf, reprise_print_arguments);
+
+int printf(const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = vfprintf(stdout, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
 int __vdprintf_chk(int descriptor, int level, const char* format, va_list arguments) {
   report_task_write(descriptor);
   make_writable(descriptor);
@@ -335,6 +358,25 @@ int fputs(const char* text, FILE* stream) {
 
 int fputc(int character, FILE* stream) { return add_to_stream(stream, 1, REPRISE_NEXT(fputc), character, stream); }
 REPRISE_ALIAS(putc, fputc);
+
+int reprise_put_unlocked(int character, FILE* stream) {
+  return add_to_stream(stream, 1, REPRISE_NEXT(fputc_unlocked), character, stream);
+}
+REPRISE_ALIAS(fputc_unlocked, reprise_put_unlocked);
+REPRISE_ALIAS(putc_unlocked, reprise_put_unlocked);
+
+int reprise_print_character(int character) { return fputc(character, stdout); }
+REPRISE_ALIAS(putchar, reprise_print_character);
+REPRISE_ALIAS(putchar_unlocked, reprise_print_character);
+
+int puts(const char* text) { return add_to_stream(stdout, std::strlen(text) + 1, REPRISE_NEXT(puts), text); }
+
+void perror(const char* text) {
+  add_to_stream(stderr, unknown_size, [&] {
+    REPRISE_NEXT(perror)(text);
+    return 0;
+  });
+}
 
 /// Replaces std::filebuf::xsputn().
 std::streamsize reprise_write_file_buffer(std::filebuf* buffer, const char* text, std::streamsize size) {
