@@ -15,5 +15,5 @@ A file that the user has edited or replaced has another time, and is an input.
 **Cost.** One append for each publication. Each path takes 64 to 128 bytes on disk, and 100 bytes in the agent of rank 0, and after a recovery in
 every agent that shares its journal.
 
-**What remains.** The other branch's directories stay visible, and so do its outputs under `--output-location local`, those whose time has changed,
+**What remains.** [Look-ups find the other branch's directories](bug-branches-listing-finds-directories-of-other-branch.md), its outputs whose time has changed,
 and all of a finished run whose journal is on another file system and holds no version. The list is not synced.

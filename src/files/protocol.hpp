@@ -183,7 +183,9 @@ enum class Operation : std::uint8_t {
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
   report_delivered_output,
-  report_local_output,  ///< From any node. `value` is the position, `size` the hash. See note_local_output().
+  report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
+  prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
+  prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
   // From the same service. See CheckpointOutputs.
   report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.

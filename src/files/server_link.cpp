@@ -170,6 +170,15 @@ std::optional<std::string> get_requested_output() {
 
 void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
 
+void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {
+  if (has_server())
+    send_request({Operation::prepare_local_publication, {Scope::runtime}, {}, 0, position}, path, staging_path);
+}
+
+void prepare_output_directory(const std::string& path) {
+  if (has_server()) send_request({Operation::prepare_output_directory, {Scope::runtime}}, path);
+}
+
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash) {
   if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position, hash}, path);
 }

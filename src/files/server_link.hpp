@@ -41,6 +41,9 @@ void report_stalled_launch(const std::string& task);
 
 /// For any thread. See note_local_output().
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
+// See the Operations with these names.
+void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+void prepare_output_directory(const std::string& path);
 
 // For any thread of rank 0.
 /// What code outside tasks has done to outputs: the latest change of each path, or all changes since the last call.

@@ -173,7 +173,11 @@ void OutputWriter::publish_output(const StagedOutput& output, const OutputRecord
   const Path directory = output.target.parent_path();
   if (directory != exclusive_directory_) remove_older_directories(context_, store_, directory);
   exclusive_directory_ = directory;
-  const auto rename_to = [&](const Path& target) { rename_output(context_.disk, output.staging_path, target); };
+  const auto rename_to = [&](const Path& target) {
+    files::prepare_local_publication(target, output.staging_path,
+                                     output.point_count != 0 ? files::max_position : output.position);
+    rename_output(context_.disk, output.staging_path, target);
+  };
   if (output.point_count != 0) {
     const NodeId id = context_.options.members[context_.options.node_index].id;
     return rename_to(output.target.string() + files::part_suffix + std::to_string(id));

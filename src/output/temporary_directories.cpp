@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "checkpoint/temporary_files.hpp"
+#include "files/server_link.hpp"
 #include "output/output_files.hpp"
 
 namespace reprise::output {
@@ -82,7 +83,10 @@ void TemporaryDirectories::create_entry(const Path& entry) {
   // Any node removes the temporary directory when it finds it empty.
   for (int attempt = 1;; ++attempt) {
     try {
-      if (!disk_.exists(path.parent_path())) create_directories(disk_, path.parent_path());
+      if (!disk_.exists(path.parent_path())) {
+        files::prepare_output_directory(path.parent_path());
+        create_directories(disk_, path.parent_path());
+      }
       disk_.create_private_directory(path);
       disk_.create_private_directory(entry);
       // Another user may have created `path` between these calls. With the entry in it, it can no longer be removed.

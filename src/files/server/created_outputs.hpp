@@ -18,6 +18,8 @@ class CreatedOutputs {
   void add_output(const std::string& path, const std::string& location, std::uint64_t version);
   /// For the writer. The program puts a file at `path`, which may get any modification time.
   void add_program_file(const std::string& path);
+  /// Whether the real file `path` is a listed output.
+  bool has_output(const std::string& path) { return find_record(path) != nullptr; }
   /// Whether an earlier epoch has created the real file `path` outside the history of this epoch's checkpoint.
   bool is_of_other_branch(const std::string& path);
 

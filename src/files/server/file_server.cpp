@@ -11,6 +11,7 @@
 #include "files/server/abandoned_names.hpp"
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
+#include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/removed_originals.hpp"
 #include "files/server/writer_notes.hpp"
@@ -735,6 +736,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::prepare_publication:
       outputs_.set_launch_time(request.paths[1], request.value);
+      note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
                                               {request.value, request.size, request.flags != 0});
       return {};
@@ -754,6 +756,12 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.text = view_.output_requests.get_requested_path()};
     case Operation::report_local_output:
       if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
+      return {};
+    case Operation::prepare_local_publication:
+      note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      return {};
+    case Operation::prepare_output_directory:
+      note_output_directories(view_, request.paths[0]);
       return {};
     case Operation::report_delivered_output:
       view_.output_requests.finish_request();

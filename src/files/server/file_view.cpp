@@ -9,6 +9,7 @@
 
 #include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
+#include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/removed_originals.hpp"
 #include "files/server/system_files.hpp"
@@ -327,6 +328,15 @@ void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, cons
   }
 }
 
+bool FileView::is_created_later(const FileState& file) {
+  const std::string& path = file.first_path;
+  // What seems to be a member of a store may be an output inside it.
+  if (file.source != FileSource::original && changes.contains(file.path)) return false;
+  return (file.source == FileSource::original &&
+          journal.read_note(get_note_name("absent", path)) >= skipped_position) ||
+         created_outputs.is_of_other_branch(path) || is_later_local_output(*this, path);
+}
+
 bool FileView::resolve_real_file(FileState& file, const Access& access) {
   const std::string& path = file.first_path;
   FileAttributes attributes = read_attributes(path);
@@ -339,9 +349,7 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       attributes.link_count = journal.count_links_without_last_content(path).value_or(attributes.link_count);
     if (journal.read_new_entries(path)) return false;
     // Only a failed epoch or another branch leaves the files of later launches.
-    if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && file.source == FileSource::original &&
-        (journal.read_note(get_note_name("absent", path)) >= skipped_position ||
-         created_outputs.is_of_other_branch(path))) {
+    if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && is_created_later(file)) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -591,8 +599,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   std::set<std::string> original_names;
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
-    if (name.starts_with(hidden_name_prefix) || path == options.run_directory ||
-        (directory.source == FileSource::output && is_store_part(*this, path))) {
+    if (name.starts_with(hidden_name_prefix) || path == options.run_directory || is_store_part(*this, path) ||
+        is_later_entry(*this, path, kind)) {
       kind = FileKind::absent;
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;

@@ -210,6 +210,8 @@ class FileView {
   /// Sets the attributes and the location of an original or an output.
   void resolve_version(FileState& file, bool is_parent_complete, const Access& access);
   void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;
+  /// Whether the real file of `file` is known to come from a later launch or another branch.
+  bool is_created_later(const FileState& file);
   /// Returns false if the journal has got an entry for the file meanwhile.
   bool resolve_real_file(FileState& file, const Access& access);
   /// Throws OutputConflictError unless the earlier outputs were published when the task of `access` was launched.

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "files/output_change.hpp"
+#include "files/server/system_files.hpp"
 
 namespace reprise::files {
 namespace {
@@ -70,7 +71,8 @@ bool is_store_part(const FileView& view, const std::string& path) {
   const std::size_t offset = path.rfind(part_suffix);
   if (!view.options.are_outputs_local || offset == std::string::npos || view.changes.contains(path)) return false;
   const auto store = view.usages.find(path.substr(0, offset));
-  return store != view.usages.end() && store->second.output_version != 0;
+  return store != view.usages.end() && store->second.output_version != 0 &&
+         read_attributes(path).kind != FileKind::regular;
 }
 
 void remove_store_part(const FileView& view, const FileState& file) {

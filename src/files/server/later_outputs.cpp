@@ -1,0 +1,87 @@
+#include "files/server/later_outputs.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+constexpr const char* directory_note_kind = "output-directory";
+
+/// A symbolic link whose text has the position of the first task, and the modification times of the last two versions.
+/// The user's own file at `path` has another time.
+Path get_creation_link(FileView& view, const std::string& path) {
+  return view.journal.get_output_directory() / "local-creations" / view.get_note_name("path", path);
+}
+
+std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path) {
+  std::error_code ignored;
+  std::istringstream text(read_symlink(get_creation_link(view, path), ignored));
+  std::uint64_t position = 0;
+  text >> position;
+  for (std::int64_t time = 0; text >> time;) {
+    if (read_attributes(path).modification_time == time) return position;
+  }
+  return std::nullopt;
+}
+
+// A look-up still finds the directory, since the program may rely on it as on one that the user has created.
+bool is_later_directory(FileView& view, const std::string& path) {
+  const auto usage = view.usages.find(path);
+  if (usage != view.usages.end() && (usage->second.holds_outputs || usage->second.is_observed)) return false;
+  if (!view.journal.read_note(view.get_note_name(directory_note_kind, path))) return false;
+  const FileState directory = view.resolve_path(path, false, internal_access);
+  return directory.is_directory() && view.list_directory(directory, internal_access).empty();
+}
+
+}  // namespace
+
+void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
+                         std::uint64_t position) {
+  if (!view.options.are_outputs_local) return;
+  const FileAttributes staged = read_attributes(staging_path);
+  if (!staged.exists()) return;  // Another node of this machine has superseded it.
+  const FileAttributes replaced = read_attributes(path);
+  const std::optional<std::uint64_t> first_position = replaced.exists() ? find_creation_position(view, path) : position;
+  if (!first_position) return;
+  view.journal.write_note(usage_note_name, 1);  // An extension of the run needs the link too.
+  const Path link = get_creation_link(view, path);
+  const Path new_link = link.parent_path() / fmt::format("new-{}", getpid());
+  std::error_code ignored;  // A full disk of the journal must not prevent a publication.
+  create_directories(link.parent_path(), ignored);
+  remove(new_link, ignored);
+  create_symlink(fmt::format("{} {} {}", std::min(*first_position, position), staged.modification_time,
+                             replaced.modification_time),
+                 new_link, ignored);
+  rename(new_link, link, ignored);
+}
+
+bool is_later_local_output(FileView& view, const std::string& path) {
+  return view.options.are_outputs_local && find_creation_position(view, path) >= view.skipped_position;
+}
+
+void note_output_directories(FileView& view, std::string directory) {
+  if (!view.journal.is_created()) return;
+  view.journal.read_new_entries({});
+  for (; !directory.empty() && !read_attributes(directory).exists(); directory = get_parent_path(directory)) {
+    // The program may have removed an original at that path.
+    if (!view.journal.get_versions().contains(directory))
+      view.journal.write_note(view.get_note_name(directory_note_kind, directory), 1);
+  }
+}
+
+bool is_later_entry(FileView& view, const std::string& path, FileKind kind) {
+  if (view.changes.contains(path)) return false;
+  if (is_later_local_output(view, path)) return !view.resolve_path(path, false, internal_access).exists();
+  if (view.skipped_position != 0) return false;
+  // A new rank 0 has restored all outputs of its checkpoint, but its journal lacks the listings before that.
+  if (view.options.writer_notes != nullptr && !view.role.is_executing && view.created_outputs.has_output(path))
+    return !view.resolve_path(path, false, internal_access).is_kept;
+  return (kind == FileKind::directory || kind == FileKind::absent) && is_later_directory(view, path);
+}
+
+}  // namespace reprise::files

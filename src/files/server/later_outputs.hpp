@@ -1,0 +1,21 @@
+// A view has the outputs of all launches since its last jump. Any other file or directory that the run has created for
+// an output is thus from a later launch or another branch. The writer's entries in the journal hide those that it has
+// used. These functions recognize the others, and all of them on a machine that lacks those entries.
+#pragma once
+
+#include "files/server/file_view.hpp"
+
+namespace reprise::files {
+
+/// Under `--output-location local`, `staging_path` is about to get `path` on this machine. `position` is that of its
+/// task, or max_position for the part of a store.
+void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
+                         std::uint64_t position);
+/// Whether the real file `path` is known from such a note, and has replaced no original or output before the jump.
+bool is_later_local_output(FileView& view, const std::string& path);
+/// A node is about to create `directory` and its missing parents.
+void note_output_directories(FileView& view, std::string directory);
+/// Whether a listing must omit the entry `path`. `kind` is FileKind::absent if it is unknown.
+bool is_later_entry(FileView& view, const std::string& path, FileKind kind);
+
+}  // namespace reprise::files
