@@ -14,6 +14,7 @@
 #include "checkpoint/release_marker.hpp"
 #include "cli/collected_files.hpp"
 #include "cli/copy_sources.hpp"
+#include "cli/creation_notes.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/run_directory.hpp"
@@ -75,8 +76,8 @@ struct Machine {
 /// Restores the output files of the newest checkpoint from their copies, and then releases those.
 class Collector {
  public:
-  Collector(std::vector<Machine> machines, Path run_directory)
-      : machines_(std::move(machines)), run_directory_(std::move(run_directory)) {}
+  Collector(std::vector<Machine> machines, RunLocation location)
+      : machines_(std::move(machines)), location_(std::move(location)) {}
   ~Collector() { call_all({.kind = CopyRequest::Kind::finish, .epoch = is_complete_ ? record_->epoch : 0}); }
 
   void collect_outputs() {
@@ -136,6 +137,8 @@ class Collector {
     for (auto* records : {&stores, &files})
       std::erase_if(*records, std::bind_front(&CollectedFiles::is_restored_once, &collected));
     const std::vector<std::string> new_directories = list_missing_directories(stores, files);
+    if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())
+      creation_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
     std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
@@ -388,8 +391,9 @@ class Collector {
       if (!machines_[0].has_rank_zero) set_program_modes(record, path);  // Otherwise `path` may have a later mode.
       return disk_.sync_directory(path.parent_path());
     }
-    output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
-                           get_backup_directory());
+    const Path target = output::resolve_output_path(disk_, record.path, record.is_directory());
+    output::back_up_output(disk_, target, get_backup_directory());
+    if (creation_notes_) creation_notes_->note_directories(target);
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
       call_concurrently(output::count_pieces(record), [&](std::size_t index) {
         output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
@@ -397,12 +401,15 @@ class Collector {
       if (record.is_directory()) output::sync_all_members(disk_, staging_path);
       set_program_modes(record, staging_path);
       if (!record.is_directory() && !record.program_modes.empty()) output::mark_explicit_mode(disk_, staging_path);
+      if (creation_notes_) creation_notes_->note_output(target, staging_path, record.position);
     });
   }
 
   Disk& disk_ = get_system_disk();
   std::vector<Machine> machines_;  ///< This one comes first.
-  Path run_directory_;
+  RunLocation location_;
+  Path run_directory_ = location_.run_directory;
+  std::unique_ptr<CreationNotes> creation_notes_;  ///< Set if this machine has a node, but not rank 0.
   Path working_directory_ = fs::current_path();
   std::string run_id_;
   std::size_t answer_count_ = 0;
@@ -495,7 +502,7 @@ int collect_outputs(const CollectOptions& options) {
   } else {
     start_remote_agents(options, timeout, machines);
   }
-  Collector(std::move(machines), location.run_directory).collect_outputs();
+  Collector(std::move(machines), location).collect_outputs();
   return 0;
 }
 

@@ -735,8 +735,10 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
+      outputs_.keep_store_of_tasks(request.paths[0], request.value);
       outputs_.set_launch_time(request.paths[1], request.value);
-      note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      if (view_.options.writer_notes != nullptr)
+        note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
                                               {request.value, request.size, request.flags != 0});
       return {};
@@ -758,7 +760,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
       if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
       return {};
     case Operation::prepare_local_publication:
-      note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      if (view_.options.are_outputs_local)
+        note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       return {};
     case Operation::prepare_output_directory:
       note_output_directories(view_, request.paths[0]);

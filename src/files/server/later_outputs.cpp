@@ -10,7 +10,7 @@
 namespace reprise::files {
 namespace {
 
-constexpr const char* directory_note_kind = "output-directory";
+constexpr const char* directory_note_kind = "created-directory";
 
 /// A symbolic link whose text has the position of the first task, and the modification times of the last two versions.
 /// The user's own file at `path` has another time.
@@ -42,12 +42,11 @@ bool is_later_directory(FileView& view, const std::string& path) {
 
 void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
                          std::uint64_t position) {
-  if (!view.options.are_outputs_local) return;
   const FileAttributes staged = read_attributes(staging_path);
   if (!staged.exists()) return;  // Another node of this machine has superseded it.
   const FileAttributes replaced = read_attributes(path);
   const std::optional<std::uint64_t> first_position = replaced.exists() ? find_creation_position(view, path) : position;
-  if (!first_position) return;
+  if (!first_position || (!replaced.exists() && !view.options.are_outputs_local)) return;
   view.journal.write_note(usage_note_name, 1);  // An extension of the run needs the link too.
   const Path link = get_creation_link(view, path);
   const Path new_link = link.parent_path() / fmt::format("new-{}", getpid());
@@ -61,7 +60,7 @@ void note_local_creation(FileView& view, const std::string& path, const std::str
 }
 
 bool is_later_local_output(FileView& view, const std::string& path) {
-  return view.options.are_outputs_local && find_creation_position(view, path) >= view.skipped_position;
+  return view.options.writer_notes != nullptr && find_creation_position(view, path) >= view.skipped_position;
 }
 
 void note_output_directories(FileView& view, std::string directory) {
@@ -78,9 +77,6 @@ bool is_later_entry(FileView& view, const std::string& path, FileKind kind) {
   if (view.changes.contains(path)) return false;
   if (is_later_local_output(view, path)) return !view.resolve_path(path, false, internal_access).exists();
   if (view.skipped_position != 0) return false;
-  // A new rank 0 has restored all outputs of its checkpoint, but its journal lacks the listings before that.
-  if (view.options.writer_notes != nullptr && !view.role.is_executing && view.created_outputs.has_output(path))
-    return !view.resolve_path(path, false, internal_access).is_kept;
   return (kind == FileKind::directory || kind == FileKind::absent) && is_later_directory(view, path);
 }
 

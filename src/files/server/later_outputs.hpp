@@ -8,7 +8,7 @@
 namespace reprise::files {
 
 /// Under `--output-location local`, `staging_path` is about to get `path` on this machine. `position` is that of its
-/// task, or max_position for the part of a store.
+/// task, or max_position for the part of a store. Under another location, this only updates an existing note.
 void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
                          std::uint64_t position);
 /// Whether the real file `path` is known from such a note, and has replaced no original or output before the jump.

@@ -17,6 +17,26 @@ std::string format_point_path(std::string path, std::uint64_t point_count, std::
   return path;
 }
 
+bool has_task_inputs_below(FileView& view, const std::string& directory) {
+  return view.has_task_inputs(directory) || std::ranges::any_of(read_directory(directory), [&](const auto& entry) {
+           return entry.second == FileKind::directory && has_task_inputs_below(view, directory + '/' + entry.first);
+         });
+}
+
+/// Keeps the real `path` as an original that ends at `position`, except for the files that the journal has already.
+void keep_real_tree(FileView& view, const std::string& path, std::uint64_t position) {
+  if (view.journal.get_versions().contains(path)) return;
+  KeptVersion original{read_attributes(path), path, 0, position, position};
+  if (original.is_directory()) {
+    for (const auto& [name, kind] : read_directory(path))
+      keep_real_tree(view, fmt::format("{}/{}", path, name), position);
+    original.is_complete = true;
+  } else {
+    original.content_name = view.journal.keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
+  }
+  view.journal.add_version(original);
+}
+
 /// Whether `write_time` precedes the task that has written `staging_path`, whose directory is created for that task.
 bool is_backdated(const std::string& staging_path, std::int64_t write_time) {
   return write_time < std::min(read_change_time(staging_path), read_creation_time(get_parent_path(staging_path)));
@@ -108,6 +128,15 @@ void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t
   }
   if (write_time < min_time ? may_advance : write_time > time && write_time <= change_time)
     set_modification_time(staging_path, time);
+}
+
+void TaskOutputs::keep_store_of_tasks(const std::string& path, std::uint64_t position) {
+  if (!view_.role.has_rank_zero || !read_attributes(path).is_directory() || !view_.journal.is_created()) return;
+  view_.journal.read_new_entries(path);
+  if (view_.journal.get_versions().contains(path) || !has_task_inputs_below(view_, path)) return;
+  editor_.get_real_files().check_epoch();
+  keep_real_tree(view_, path, position);
+  view_.journal.prepare_sync()();
 }
 
 bool TaskOutputs::has_used_point(const OutputDeclaration& output) {

@@ -21,6 +21,9 @@ class TaskOutputs {
   /// Gives the staged output of the task at `position` the time of its launch, so that the modification times of files
   /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
   void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
+  /// For rank 0, before the output of the task at `position` gets `path`. Keeps an original store there if a task of
+  /// any node or epoch has read it, which is not known at the launch.
+  void keep_store_of_tasks(const std::string& path, std::uint64_t position);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to

@@ -229,6 +229,10 @@ void VersionJournal::open_directory() {
   const Descriptor entries(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
 }
 
+bool VersionJournal::is_of_working_directory() const {
+  return read_location(home_directory_).working_directory == working_directory_;
+}
+
 std::uint64_t VersionJournal::get_token() {
   if (token_ == 0) {
     std::random_device device;
@@ -670,15 +674,17 @@ void VersionJournal::release_contents(std::span<const CheckpointKey> kept_checkp
   for (const auto& [path, position] : std::set(expiring_versions_)) {
     if (!versions_[path].contains(position)) continue;
     KeptVersion version = versions_[path][position];
+    // A resume before the call that has requested a checkpoint also precedes the program's last changes.
+    const std::uint64_t expiry_position = version.expiry_position + (version.is_changed_by_program ? 1 : 0);
     // The expiry position does not hold for another branch that shares the version.
     const auto needs_content = [&](CheckpointKey kept) {
       const auto other = other_branches.find(kept);
       return kept.position >= version.version &&
-             (other == other_branches.end() ? kept.position <= version.expiry_position
+             (other == other_branches.end() ? kept.position <= expiry_position
                                             : other->second.get_epoch(version.version) == version.task_epoch);
     };
-    if (kept_checkpoints.front().position <= version.expiry_position ||
-        std::ranges::any_of(kept_checkpoints, needs_content) || (fork_position && needs_content({*fork_position})))
+    if (kept_checkpoints.front().position <= expiry_position || std::ranges::any_of(kept_checkpoints, needs_content) ||
+        (fork_position && needs_content({*fork_position})))
       continue;
     const std::string content_path = get_content_path(version);
     version.content_name.clear();

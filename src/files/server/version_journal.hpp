@@ -63,6 +63,8 @@ class VersionJournal {
 
   /// Whether any process has used the journal.
   [[nodiscard]] bool is_created() const { return std::filesystem::exists(home_directory_); }
+  /// Whether the journal exists, and was last used in this working directory. This creates no file.
+  [[nodiscard]] bool is_of_working_directory() const;
   /// Whether every process that has the same working directory finds the journal.
   [[nodiscard]] bool is_linked() const { return is_linked_; }
   /// The process is in `epoch`, and sees the versions of the branch of `checkpoint`.

@@ -64,8 +64,6 @@ int main(int argument_count, char** arguments) {
       close(descriptor);
     }
     if (name == "count") std::printf("count %s %td\n", path.c_str(), std::distance(fs::directory_iterator(path), {}));
-    if (name == "count-steps")
-      for ([[maybe_unused]] const auto& entry : fs::directory_iterator(path)) run_step(0);
     if (name == "links") std::printf("links %s %d\n", path.c_str(), int(fs::hard_link_count(path)));
     if (name == "load-if-present" && fs::exists(path)) run_step(0), runtime.load_fields(path, {{"level", level}});
     if (name == "exit-if-present" && fs::exists(path)) return std::puts("found"), std::stoi(other);

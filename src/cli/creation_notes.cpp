@@ -1,0 +1,38 @@
+#include "cli/creation_notes.hpp"
+
+#include "files/server/later_outputs.hpp"
+
+namespace reprise::cli {
+namespace {
+
+files::ViewOptions create_view_options(const RunLocation& location, const std::string& run_id,
+                                       const Path& working_directory) {
+  const Path parent = location.checkpoint_directory.empty() ? location.run_directory : location.checkpoint_directory;
+  files::ViewOptions options;
+  options.working_directory = working_directory;
+  options.journal_parent_directory = weakly_canonical(parent) / files::journal_directory_name;
+  options.history_id = run_id;
+  options.are_outputs_local = true;
+  return options;
+}
+
+}  // namespace
+
+CreationNotes::CreationNotes(const RunLocation& location, const std::string& run_id, const Path& working_directory)
+    : view_(create_view_options(location, run_id, working_directory), *counters_) {}
+
+CreationNotes::~CreationNotes() {
+  if (has_journal_) files::unlink_journals(view_.options.journal_parent_directory, view_.options.working_directory);
+}
+
+void CreationNotes::note_directories(const Path& path) {
+  const std::scoped_lock lock(mutex_);
+  if (has_journal_) files::note_output_directories(view_, path.parent_path());
+}
+
+void CreationNotes::note_output(const Path& path, const Path& staging_path, std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
+  if (has_journal_) files::note_local_creation(view_, path, staging_path, position);
+}
+
+}  // namespace reprise::cli

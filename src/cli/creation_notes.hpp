@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+
+#include "cli/copy_sources.hpp"
+#include "files/server/file_view.hpp"
+
+namespace reprise::cli {
+
+/// Notes in the journal of a node's machine what `reprise collect` creates there. The fast-forward of that node would
+/// otherwise take it for original files. Thread-safe.
+class CreationNotes {
+ public:
+  CreationNotes(const RunLocation& location, const std::string& run_id, const Path& working_directory);
+  CreationNotes(const CreationNotes&) = delete;
+  CreationNotes& operator=(const CreationNotes&) = delete;
+  ~CreationNotes();
+
+  /// Call this before the parents of `path` are created.
+  void note_directories(const Path& path);
+  /// See files::note_local_creation().
+  void note_output(const Path& path, const Path& staging_path, std::uint64_t position);
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<files::Counters> counters_ = std::make_unique<files::Counters>();
+  files::FileView view_;
+  const bool has_journal_ = view_.journal.is_of_working_directory();
+};
+
+}  // namespace reprise::cli
