@@ -32,7 +32,7 @@ fsync of standard output, which precedes the announcement of the count. In the o
 | --- | --- |
 | `RandomChains.PassTheCheckedMode` | Restored earlier: it has the star stencil, and seeds 105 and 708. Only reads of corners are left out there, which are errors |
 | `Migration.DoesNotHideADivergence` | As strict as at first: it issues `seed + 1` extra launches again |
-| The bound of the schedule `concurrent` | Looser than needed, and unchanged: with three heartbeat intervals, the original 5.5 s, seeds 0 to 299 pass now |
+| The bound of the schedule `concurrent` | Restored to three heartbeat intervals, the original 5.5 s |
 | `check_task_times` | Sound. A late task passes only if its process is seen without a rank before it reaches the acknowledged position, which a wrong resume is not |
 | `--lost-records` | No test in CI passes it. The runs that did prove nothing about the completeness of standard output |
 | The mutation check | All 26 patches still apply. Searching further seeds does not weaken it, since the expected message must appear and the seed must pass without the patch. It was not run. The gaps of the simulator remain |

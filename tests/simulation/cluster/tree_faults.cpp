@@ -63,10 +63,10 @@ bool inject_concurrent_failures(Simulation& simulation, Random& random, Simulate
     simulation.run_for(random.draw_duration(1ms, 2 * config.failure_timeout));
     is_outage = injector.inject_fault();
   } else {
-    // Detection exceeds the timeout by up to two heartbeat intervals, and the succession waits for two more.
+    // Detection exceeds the timeout by up to two heartbeat intervals, and the succession waits for one more.
     // A failed parent hides the failure of its child for one timeout. A lost coordinator may need an election.
     const bool is_hidden = first == 0 || first == (second - 1) / cluster::tree_fan_out;
-    const Duration timeout = (is_hidden ? 2 : 1) * (config.failure_timeout + 4 * config.get_heartbeat_interval());
+    const Duration timeout = (is_hidden ? 2 : 1) * (config.failure_timeout + 3 * config.get_heartbeat_interval());
     if (!cluster.wait_for_stage(Stage::program_start, timeout) && !cluster.get_outcome())
       throw std::runtime_error(fmt::format("liveness: no epoch has started within {} ms", timeout / 1ms));
   }
