@@ -81,8 +81,13 @@ class Agent {
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
   }
 
-  /// Whether the sender of `message` has received an outcome that this agent has missed.
+  /// Whether the sender of `message` has received an outcome that this agent has missed, or belongs to another command.
   [[nodiscard]] bool has_command_ended(const Message& message) const {
+    const RunHistory* history = nullptr;
+    if (const auto* start = std::get_if<EpochStart>(&message)) history = &start->state.history;
+    if (const auto* response = std::get_if<ProbeResponse>(&message); response != nullptr && response->is_current)
+      history = &response->state.history;
+    if (history != nullptr && node_.is_current && history->command_change_epoch > node_.state.last_epoch) return true;
     const CommandEnd* end = nullptr;
     if (const auto* join = std::get_if<Join>(&message)) end = &join->command_end;
     if (const auto* probe = std::get_if<Probe>(&message)) end = &probe->command_end;

@@ -106,10 +106,9 @@ void Election::report_missing_nodes() {
   status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", responses_.size(),
                                node_count, fmt::join(names, ", "));
   if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
-    const bool may_be_live =
-        choose_run(node_.config, responses_).is_overwrite && may_be_in_progress(node_.config, responses_);
-    status.message += may_be_live
-                          ? "; they may still be running this command, whose checkpoints --overwrite would delete. "
+    status.message += may_discard_live_run(node_.config, responses_)
+                          ? fmt::format("; they may still be running this command, whose checkpoints {} would delete. ",
+                                        node_.config.is_overwrite ? "--overwrite" : "--resume-from")
                           : "; they may hold the only record of the last checkpoint, because the disk of a "
                             "restarted node is not trusted. ";
     status.message += "Start them, or empty replacements if they are lost";

@@ -21,12 +21,52 @@ constexpr std::uint32_t link_failures_before_exclusion = 2;
 
 constexpr Duration default_startup_timeout = std::chrono::seconds(30);
 
+/// Whether the nodes of the machines that have a voter are a quorum without `damaged_count` restarted machines. One
+/// disk holds the states of all nodes of its machine. True if all machines have a voter, since no other disk can
+/// appear.
+template <class Predicate>
+bool has_intact_machines(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
+                         std::size_t damaged_count) {
+  struct Machine {
+    std::size_t node_count = 0;
+    bool has_node_zero = false;
+    bool has_voter = false;
+    bool is_current = false;
+    auto operator<=>(const Machine&) const = default;
+  };
+  std::map<std::string_view, Machine> machines_by_host;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    Machine& machine = machines_by_host[config.nodes[node].host];
+    ++machine.node_count;
+    machine.has_node_zero |= node == 0;
+    if (!responses.contains(node) || !is_voter(responses.at(node))) continue;
+    machine.has_voter = true;
+    machine.is_current |= responses.at(node).is_current;
+  }
+  std::multiset<Machine, std::greater<>> present_machines;
+  for (const auto& [host, machine] : machines_by_host) {
+    if (machine.has_voter) present_machines.insert(machine);
+  }
+  if (present_machines.size() == machines_by_host.size()) return true;
+  Machine intact;
+  for (const Machine& machine : present_machines) {
+    if (!machine.is_current && damaged_count > 0) {
+      --damaged_count;
+    } else {
+      intact.node_count += machine.node_count;
+      intact.has_node_zero |= machine.has_node_zero;
+    }
+  }
+  return config.is_quorum(intact.node_count, intact.has_node_zero);
+}
+
 /// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns
-/// whether the nodes that satisfy `is_voter` are still a quorum if the disks of `damaged_count` restarted ones are
-/// damaged.
+/// whether the nodes that satisfy `is_voter` are still a quorum if the disks of `damaged_count` restarted nodes or
+/// machines are damaged.
 template <class Predicate>
 bool has_intact_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
                        std::size_t damaged_count) {
+  if (!has_intact_machines(config, responses, is_voter, damaged_count)) return false;
   std::size_t intact_count = 0;
   bool has_node_zero = false;
   for (const auto& [node, response] : responses) {  // Node 0 is first, so its loss is the case that counts.
@@ -168,9 +208,11 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   append_command(history.commands, {state.epoch, config.command_id.empty() ? proposal.claim_token : config.command_id});
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
+  history.resume_name = config.resume_name;
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
   history.superseding_epoch = state.history.superseding_epoch;
+  history.command_change_epoch = state.history.command_change_epoch;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
   history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
@@ -283,6 +325,16 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
            (promise.command_id.empty() || has_command(quorum.history.commands, promise.command_id));
   });
   quorum.is_resume = has_any(promises, &ProbeResponse::is_resume);
+  const auto is_of_command = [&](const ProbeResponse& promise) {
+    return run.has_member(promise) && promise.state.history.first_epoch == quorum.history.first_epoch;
+  };
+  const auto has_equal_command = [&](const ProbeResponse& promise) {
+    return is_of_command(promise) && config.command_hash != 0 && promise.state.command_hash == config.command_hash;
+  };
+  const auto has_outcome = [&](const ProbeResponse& promise) {
+    return is_of_command(promise) && promise.state.has_command_ended();
+  };
+  quorum.is_command_continued = has_any(promises, has_equal_command) && !has_any(promises, has_outcome);
   quorum.rollback_warning = find_rollback_warning(config, promises, run);
   const auto& failure = quorum.summary.failure;
   quorum.is_suspect_current =
@@ -327,7 +379,7 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
     return has_intact_quorum(config, responses, is_voter, damaged_count);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
-  if (run.is_overwrite && may_be_in_progress(config, responses)) return false;
+  if (may_discard_live_run(config, responses)) return false;
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
@@ -388,6 +440,8 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
                                   "use another directory");
   }
   if (!is_in_progress) history = create_first_history(config, proposal, state);
+  if (!is_in_progress && !config.has_launcher && !quorum.is_command_continued)
+    history.command_change_epoch = state.epoch;
   history.node_count = config.nodes.size();
   // Otherwise an absent node may hold an acknowledged record, and the files of this one may have been deleted.
   if (!state.checkpoint || (!quorum.rollback_warning && state.checkpoint->get_record().epoch >= history.first_epoch))

@@ -40,6 +40,7 @@ struct QuorumState {
   std::vector<NodeId> cut_nodes{};  ///< The nodes that a lasting cut of that suspect affects, if there is one.
   /// Set unless the promises are certain to include the last acknowledged record.
   std::optional<std::string> rollback_warning{};
+  bool is_command_continued = false;  ///< The command of `history` had the candidate's arguments, and no outcome.
 };
 
 using EpochPlan = std::variant<EpochStart, Outcome>;

@@ -98,6 +98,10 @@ struct RunHistory : RunIdentity {
   /// The latest epoch whose checkpoint, or lack of one, supersedes the unacknowledged records of all earlier epochs.
   /// Its tasks may have replaced the outputs of those.
   std::uint64_t superseding_epoch = 0;
+  /// The `first_epoch` of the latest `reprise node` command that did not just repeat an interrupted one. An agent that
+  /// has been running since an earlier epoch may have other arguments, so it exits.
+  std::uint64_t command_change_epoch = 0;
+  std::string resume_name;      ///< The `--resume-from` of the command that started `first_epoch`.
   bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
 };
 

@@ -54,8 +54,14 @@ RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses)
   return choice;
 }
 
-bool may_be_in_progress(const AgentConfig& config, const ProbeResponses& responses) {
-  return responses.size() < config.nodes.size() &&
+bool may_discard_live_run(const AgentConfig& config, const ProbeResponses& responses) {
+  const auto has_equal_name = [&](const ProbeResponse& response) {
+    return response.state.history.resume_name == config.resume_name;
+  };
+  const bool is_rewind = !config.resume_name.empty() && has_any(responses, has_equal_name) &&
+                         !has_any(responses, &ProbeResponse::is_current) &&
+                         !has_any(responses, &ProbeResponse::is_restart);
+  return (is_rewind || should_overwrite(config, responses)) && responses.size() < config.nodes.size() &&
          !has_quorum(config, responses, [](const ProbeResponse& response) { return !response.may_have_survivors; });
 }
 

@@ -37,8 +37,9 @@ struct RunChoice {
 
 RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses);
 
-/// Whether the nodes that are absent from `responses` may still be running the command that the present ones repeat.
-bool may_be_in_progress(const AgentConfig& config, const ProbeResponses& responses);
+/// Whether the nodes that are absent from `responses` may still be running the command that the present ones repeat,
+/// with its `--overwrite` or `--resume-from`.
+bool may_discard_live_run(const AgentConfig& config, const ProbeResponses& responses);
 
 /// The runs that a new run replaces if it overwrites the states of `responses`.
 std::vector<std::string> list_overwritten_runs(const AgentConfig& config, const ProbeResponses& responses);

@@ -91,18 +91,24 @@ NodeState load_own_state(Disk& disk, const AgentConfig& config) {
 
 NodeState load_state(Disk& disk, const AgentConfig& config) {
   NodeState state = load_own_state(disk, config);
-  // The nodes of a local run all have the same extra directories.
-  std::vector<std::string> directories;
-  if (!config.is_local || config.id == 0) directories = config.extra_directories;
-  // A resume on fewer nodes collects the packs of the others, without a quorum of them. Node 0 is in every run.
-  if (config.is_resume && config.id != 0) directories.push_back(Path(config.directory).parent_path() / "node-0");
-  for (const std::string& directory : directories) {
+  const auto merge_directory = [&](const std::string& directory) {
     try {
       NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
       if (other.last_epoch != 0) merge_extra_state(state, std::move(other));
     } catch (const Error&) {
       if (!state.checkpoint) throw;
     }
+  };
+  // The nodes of a local run all have the same extra directories.
+  if (!config.is_local || config.id == 0) std::ranges::for_each(config.extra_directories, merge_directory);
+  // A resume on fewer nodes collects the packs of the others, without a quorum of them. Node 0 is in every run, but may
+  // have failed during it. So a node that was left out reads enough states to include one of each quorum.
+  if (config.is_resume && config.id != 0) {
+    const Path run_directory = Path(config.directory).parent_path();
+    merge_directory(run_directory / "node-0");
+    const std::uint32_t former_count = state.history.node_count;
+    for (NodeId node = 1; config.id >= former_count && node <= former_count / 2; ++node)
+      merge_directory(run_directory / ("node-" + std::to_string(node)));
   }
   if (config.shared_directory.empty()) return state;
   NodeState shared = read_state(disk, config, config.shared_directory, storage::read_shared_state_file);

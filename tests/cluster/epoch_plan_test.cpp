@@ -114,6 +114,16 @@ TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
   }
 }
 
+TEST(EpochPlan, TheNodesOfAMachineHaveOneDiskThatMayBeRolledBack) {
+  AgentConfig config = create_config(9, 0);
+  for (NodeId id = 0; id < 9; ++id) config.nodes[id].host = std::to_string(id / 3);
+  ProbeResponses responses = create_restarted_members(config, {0, 1, 2, 3, 4, 5});
+  EXPECT_FALSE(can_form_epoch(config, responses, no_timeout));
+  responses[0].is_current = responses[3].is_current = true;
+  EXPECT_TRUE(can_form_epoch(config, responses, 30s));
+  EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 6}), 30s));
+}
+
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
   const AgentConfig config = create_config(4, 2);
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, create_members(config, {0, 2, 3, 4, 5})));

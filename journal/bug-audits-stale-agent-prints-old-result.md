@@ -1,0 +1,16 @@
+# An agent of an ended command joined the next one
+
+Cases: audits-stale-agent-prints-old-result, audits-stale-agent-ends-extended-run. Found by a model tester of the part `audits`. 0.4.0 has it too.
+
+**Symptom.** A node that was cut off during a stop ran its old arguments in the resumed run. As rank 0 it printed the old result, with status 0.
+
+**Cause.** Only the messages of an election told an agent that its command had ended, and the members of a running epoch send none.
+
+**Fix.** `RunHistory::command_change_epoch` names the first epoch of the latest command that followed an outcome or had other arguments. An agent that has run since
+before it exits with status 143 when it gets an epoch's start or a member's state.
+
+**Rejected.** An exit after every later command. Machines that reboot and repeat their command with `--resume` would lose a survivor for no reason.
+
+**Not covered.** The old command was killed, and either only the environment differs, or its agent takes part in the new command's first election.
+
+**Cost.** One member in the agents' state. After a stop, such a node must be started again even if the arguments are equal.
