@@ -12,3 +12,10 @@ and the count lacked the skipped lines.
 
 **Open.** The filter still holds the lines of the set-up and of the one repeated iteration, which then appear again. The jump cannot be
 avoided, because the wait log is gone, and the number of lines in a filter's buffer cannot be read.
+
+**Rejected by reading.** Each of these would turn the repeated lines into lost ones for another script.
+
+- Counting the filter's input as its output is wrong for `mawk '/step/'`.
+- Dropping lines whose text was the last to be printed loses those that recur, such as a separator.
+- Sending the fast-forward to `/dev/null` loses the start of a line that the checkpoint divides, a header that the filter needs, and the later
+  output of a child process that starts meanwhile.

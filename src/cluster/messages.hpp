@@ -30,6 +30,7 @@ struct OutputPosition {
   std::uint64_t first_line_number = 0;
   /// FilteredOutput::message_count, unless `line_count` includes lines that only an earlier process has printed.
   std::optional<std::uint64_t> message_count{};
+  bool is_followed = false;  ///< See FilteredOutput.
 };
 
 struct Checkpoint {

@@ -21,7 +21,9 @@ inline constexpr std::uint64_t start_mark_position = ~std::uint64_t{0};
 inline constexpr std::string_view filtered_mark_suffix = " filtered";
 /// Replaces it if those hold lines back, so that counting the lines is more exact than the mark.
 inline constexpr std::string_view inexact_mark_suffix = " filtered inexact";
-/// Follows either, and precedes FilteredOutput::message_count.
+/// Follows either if standard output is a file that another process follows.
+inline constexpr std::string_view followed_mark_suffix = " followed";
+/// Comes last, and precedes FilteredOutput::message_count.
 inline constexpr std::string_view message_count_prefix = " messages ";
 
 /// The first message from the agent, and the answer to a StandbyReady.
@@ -56,6 +58,7 @@ struct ProgramConfig {
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
   int command_pid = 0;       ///< The process that the agent has started: the program, or its wrapper script.
+  bool is_output_followed = false;  ///< FilteredOutput::is_followed at the checkpoint. Set only for rank 0.
 };
 
 /// The messages from the agent to a program with a rank.
@@ -149,6 +152,7 @@ struct OwnExit {
 struct FilteredOutput {
   bool is_mark_inexact = false;
   std::optional<std::uint64_t> message_count{};  ///< From files::count_messages(), if standard error is filtered too.
+  bool is_followed = false;                      ///< See `followed_mark_suffix`.
 };
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {

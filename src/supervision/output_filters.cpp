@@ -19,7 +19,8 @@ constexpr int required_idle_scan_count = 4;
 struct FilterState {
   int unread_bytes = 0;
   bool is_busy = false;
-  bool is_all_reading = true;  ///< Every stage is blocked in read(). In another wait, it may have lines in a buffer.
+  /// Every stage is blocked in read(), or at the end of its file. In another wait, it may have lines in a buffer.
+  bool is_all_reading = true;
   std::uint64_t written_bytes = 0;  ///< By the readers, and the children that they have reaped.
 };
 
@@ -40,7 +41,7 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterStat
     bool are_all_waiting = true;  // `xargs` keeps the lines that it has read while it waits for a command.
     for (const pid_t reader : stage.readers) {
       const ThreadActivity activity = read_thread_activity(reader);
-      state.is_busy |= activity.is_running;
+      state.is_busy |= activity.is_running || (S_ISREG(stage.input.mode) && is_waiting_for_server(reader));
       state.written_bytes += read_written_bytes(reader);
       has_timer |= activity.has_timer;
       is_reading |= activity.is_reading_pipe;
@@ -56,15 +57,15 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterStat
     // A process that follows a regular file sleeps between its reads.
     state.is_busy |=
         state.unread_bytes != 0 || ((are_all_waiting || has_timer) && !is_reading && S_ISFIFO(stage.input.mode));
-    state.is_all_reading &= is_reading;
+    state.is_all_reading &= S_ISFIFO(stage.input.mode) ? is_reading : count_remaining_bytes(stage.input) == 0;
   }
   return state;
 }
 
-/// Whether `stage` follows a file, which it reads when it likes, or passes on whole blocks only.
+/// Whether `stage` passes on only whole blocks of its pipe.
 bool is_holding_lines(const FilterStage& stage) {
   constexpr std::uint64_t block_bytes = 4096;
-  return !S_ISFIFO(stage.input.mode) || std::ranges::any_of(stage.readers, [](pid_t reader) {
+  return std::ranges::any_of(stage.readers, [](pid_t reader) {
     // mawk writes lines, but waits for a whole block of input.
     std::error_code error;
     return read_thread_activity(reader).is_reading_pipe &&
@@ -125,6 +126,17 @@ std::vector<FilterStage> list_printing_stages(int output_descriptor, std::span<c
   return {};
 }
 
+std::vector<pid_t> list_other_processes(pid_t command_pid) {
+  std::vector<pid_t> pids = list_process_tree(command_pid);
+  std::erase_if(pids, [](pid_t pid) { return pid == getpid() || read_process_status(pid).state == 'Z'; });
+  return pids;
+}
+
+bool is_waiting_for_process(pid_t pid) {
+  const ThreadActivity activity = read_thread_activity(pid);
+  return activity.is_waiting_for_child || activity.is_reading_pipe;
+}
+
 }  // namespace
 
 std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
@@ -145,22 +157,33 @@ bool wait_for_file_follower(pid_t command_pid) {
   Clock& clock = get_system_clock();
   const Duration deadline = clock.get_time() + FilterDrainer::max_timeout;
   for (int idle_count = 0; clock.get_time() < deadline; clock.sleep_for(scan_interval)) {
-    std::vector<pid_t> pids = list_process_tree(command_pid);
-    std::erase_if(pids, [](pid_t pid) { return pid == getpid() || read_process_status(pid).state == 'Z'; });
+    const std::vector<pid_t> pids = list_other_processes(command_pid);
     if (pids.empty()) return false;
     const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
     bool is_busy = !stages.empty() && count_remaining_bytes(stages[0].input) != 0;
     bool is_repeatable = !stages.empty();
     for (const pid_t pid : pids) {
-      const ThreadActivity activity = read_thread_activity(pid);
-      is_busy |= activity.is_running || is_waiting_for_server(pid);
-      is_repeatable = is_repeatable && (activity.is_waiting_for_child || activity.is_reading_pipe ||
-                                        std::ranges::count(stages[0].readers, pid) != 0);
+      is_busy |= read_thread_activity(pid).is_running || is_waiting_for_server(pid);
+      is_repeatable = is_repeatable && (is_waiting_for_process(pid) || std::ranges::count(stages[0].readers, pid) != 0);
     }
     idle_count = is_busy ? 0 : idle_count + 1;
     if (idle_count == required_idle_scan_count) return is_repeatable;
   }
   return false;
+}
+
+void wait_for_late_follower(pid_t command_pid) {
+  Clock& clock = get_system_clock();
+  Duration deadline = clock.get_time() + std::chrono::seconds(30);
+  for (int idle_count = 0; idle_count < required_idle_scan_count && clock.get_time() < deadline;
+       clock.sleep_for(scan_interval)) {
+    const std::vector<pid_t> pids = list_other_processes(command_pid);
+    const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
+    idle_count = stages.empty() && std::ranges::all_of(pids, is_waiting_for_process) ? idle_count + 1 : 0;
+    if (stages.empty()) continue;
+    if (count_remaining_bytes(stages[0].input) == 0) return;
+    deadline = std::min(deadline, clock.get_time() + FilterDrainer::max_timeout);
+  }
 }
 
 bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
@@ -172,6 +195,7 @@ bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
     const std::vector<pid_t> pids = list_process_tree(command_pid);
     const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
     const std::vector<FilterStage> other_stages = list_printing_stages(output_descriptor, pids);
+    is_file_followed_ = !stages.empty() && S_ISREG(stages[0].input.mode);
     if (stages.empty() && other_stages.empty()) return false;
     const FilterState output_state = read_filter_state(stages);
     const FilterState state = read_filter_state(other_stages, output_state);

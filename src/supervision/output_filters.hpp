@@ -25,6 +25,10 @@ std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<con
 /// has passed the whole file on, and the others wait for a child or a pipe.
 bool wait_for_file_follower(pid_t command_pid);
 
+/// Waits up to 30 s until a descendant of `command_pid` has read the file of standard output to its end. Returns at
+/// once if the script can start no such process.
+void wait_for_late_follower(pid_t command_pid);
+
 /// Waits until the filters between this process and the run's standard output have passed on what it has written.
 class FilterDrainer {
  public:
@@ -34,8 +38,11 @@ class FilterDrainer {
   /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter of descriptor 1 is known to hold
   /// lines back nevertheless.
   bool drain_filters(pid_t command_pid, int output_descriptor);
+  /// Whether the last drain_filters() has found that descriptor 1 is a regular file with a reader.
+  [[nodiscard]] bool is_file_followed() const { return is_file_followed_; }
 
  private:
+  bool is_file_followed_ = false;
   Duration timeout_ =
       max_timeout;  ///< Shrinks while it expires, so that such a filter does not delay every checkpoint.
 };

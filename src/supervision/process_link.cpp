@@ -195,12 +195,16 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   void mark_output(std::uint64_t position) override {
     std::cout.flush();
     std::fflush(stdout);
+    // The first such mark ends the fast-forward. A follower that starts after it would omit or repeat lines.
+    if (position != start_mark_position && std::exchange(config_.is_output_followed, false) && is_output_redirected())
+      wait_for_late_follower(config_.command_pid);
     // The mark would overtake the lines that are still in a filter.
     const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor);
     std::string suffix;
     if (is_output_redirected()) {
       // The filter has not seen the lines that a jump has skipped.
       suffix = is_holding && !files::has_skipped_launches() ? inexact_mark_suffix : filtered_mark_suffix;
+      if (filter_drainer_.is_file_followed()) suffix += followed_mark_suffix;
       if (read_file_id(STDERR_FILENO) == read_file_id(STDOUT_FILENO))
         suffix += fmt::format("{}{}", message_count_prefix, files::count_messages());
     }

@@ -48,6 +48,7 @@ FilteredOutput parse_filtered_mark(const std::string& mark) {
   FilteredOutput filter{mark.find(inexact_mark_suffix) != std::string::npos};
   if (const std::size_t offset = mark.find(message_count_prefix); offset != std::string::npos)
     filter.message_count = std::stoull(mark.substr(offset + message_count_prefix.size()));
+  filter.is_followed = mark.find(followed_mark_suffix) != std::string::npos;
   return filter;
 }
 
