@@ -6,12 +6,15 @@ Cases: files-explicit-default-mode-ignored, files-explicit-default-mode-not-deli
 
 **Cause.** The staged file does not show whether its mode was set.
 
-**Fix.** The file server leaves a marker in the staging directory when a task calls `chmod` or `fchmod`. The OutputRecord carries it to the delivery
-and to `collect`.
+**Fix.** The file server notes a task's `chmod` or `fchmod`, and the staged file gets a marker once the task has returned.
+The OutputRecord carries it to the delivery and to `collect`.
+
+**Failed attempt.** The server first created the marker at the call, beside any file in a staging directory. A task that archived a directory there included it:
+entries-mode-marker-in-archive, found by a model tester of the part `entries`.
 
 **Rejected.** Creating the staged file with the inherited mode before the task: an exclusive creation, such as Fortran's `status='new'`, would fail.
 
-**Cost.** One status call for each output, one request for each `fchmod`, and a further field in an OutputRecord.
+**Cost.** One request for each `fchmod`, and a further field in an OutputRecord.
 
 **What remains.** A program that is started without `reprise` has no file server. A mode is not noticed if the task sets it under another name and then
 renames the file.

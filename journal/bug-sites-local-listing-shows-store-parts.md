@@ -1,6 +1,6 @@
 # Listings had the `STORE.part-NODE` directories
 
-Case: sites-local-listing-shows-store-parts. Found by a model tester of the part `sites`.
+Cases: sites-local-listing-shows-store-parts, workflows-local-listing-shows-store-parts. Found by model testers of the parts `sites` and `workflows`.
 
 **Symptom.** Under `local`, each node listed its own parts beside the stores.
 

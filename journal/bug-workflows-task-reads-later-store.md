@@ -1,6 +1,7 @@
 # A repeat read the store that the run had saved later, instead of the original
 
-Cases: workflows-task-reads-later-store, workflows-branch-loads-later-store. Found by a model tester of the part `workflows`.
+Cases: workflows-task-reads-later-store, workflows-branch-loads-later-store, workflows-second-resume-refuses-own-state.
+Found by a model tester of the part `workflows`.
 
 **Symptom.** `save_fields` replaced the previous job's store. After a recovery or `--resume-from`, a task or `load_fields` read the new one, with status 0.
 

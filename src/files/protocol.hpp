@@ -185,6 +185,8 @@ enum class Operation : std::uint8_t {
   report_delivered_output,
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
+  take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
+  get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
   // From the same service. See CheckpointOutputs.
@@ -280,6 +282,8 @@ struct Counters {
   std::atomic<bool> has_child_mappings;     ///< Then the issuing thread makes a request after the end of a child.
   std::atomic<bool> has_output_changes;     ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
+  std::atomic<bool> has_staged_modes;       ///< See Operation::take_staged_mode.
+  std::atomic<bool> has_point_paths;        ///< See Operation::get_point_path.
   /// By input token: whether the program has written to the file. See is_input_token().
   std::array<std::atomic<bool>, change_index_count> has_input_copy;
 };

@@ -11,6 +11,7 @@
 #include "files/memory_file.hpp"
 #include "files/output_hash.hpp"
 #include "identity/pinned_code.hpp"
+#include "platform/base_directory.hpp"
 #include "reprise/checked_input.hpp"
 #include "reprise/input_file.hpp"
 
@@ -177,6 +178,23 @@ void prepare_local_publication(const std::string& path, const std::string& stagi
 
 void prepare_output_directory(const std::string& path) {
   if (has_server()) send_request({Operation::prepare_output_directory, {Scope::runtime}}, path);
+}
+
+bool take_staged_mode(const std::string& staging_path) {
+  return has_server() && get_counters().has_staged_modes &&
+         send_request({Operation::take_staged_mode, {Scope::runtime}, {AT_FDCWD}}, staging_path).value != 0;
+}
+
+std::string resolve_point_path(std::string path, std::uint64_t position) {
+  if (!has_server() || !get_counters().has_point_paths) return path;
+  const Reply reply = send_request({Operation::get_point_path, {Scope::runtime}, {}, 0, position}, "");
+  return reply.text.empty() ? path : shorten_resolved_path(path, reply.text);
+}
+
+std::string shorten_resolved_path(std::string_view path, const std::string& resolved_path) {
+  const std::string base_directory = get_base_directory();
+  const bool is_relative = !path.starts_with('/') && resolved_path.starts_with(base_directory + '/');
+  return resolved_path.substr(is_relative ? base_directory.size() + 1 : 0);
 }
 
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash) {

@@ -44,6 +44,12 @@ void report_local_output(const std::string& path, std::uint64_t position, std::u
 // See the Operations with these names.
 void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
 void prepare_output_directory(const std::string& path);
+bool take_staged_mode(const std::string& staging_path);
+/// Returns the output `path` of the point at `position`, without the symbolic links that the program had at its launch.
+std::string resolve_point_path(std::string path, std::uint64_t position);
+/// Returns `resolved_path` relative to the base directory if `path` is relative, since machines may have different
+/// ones.
+std::string shorten_resolved_path(std::string_view path, const std::string& resolved_path);
 
 // For any thread of rank 0.
 /// What code outside tasks has done to outputs: the latest change of each path, or all changes since the last call.

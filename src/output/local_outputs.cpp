@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "checkpoint/temporary_files.hpp"
+#include "files/server_link.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
 
@@ -49,6 +50,7 @@ class LocalOutputService final : public OutputService {
                     const std::string& final_path) override {
     try {
       sync_file(disk_, staging_path);
+      if (files::take_staged_mode(staging_path)) mark_explicit_mode(disk_, staging_path);
     } catch (const std::system_error& error) {
       throw Error(fmt::format("output file '{}' was not written to its staging_path: {}", final_path, error.what()));
     }

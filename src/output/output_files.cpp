@@ -8,7 +8,6 @@
 #include <set>
 #include <system_error>
 
-#include "files/mode_marker.hpp"
 #include "files/output_change.hpp"
 #include "files/protocol.hpp"
 #include "reprise/error.hpp"
@@ -20,6 +19,11 @@ namespace {
 constexpr std::string_view replaced_directory_name = ".reprise-replaced";
 /// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
 constexpr std::string_view removed_name = ".reprise-removed";
+
+/// A directory that exists if the mode of the file `staging_path` has been set, even if to the default one.
+Path get_mode_marker(const Path& staging_path) {
+  return staging_path.parent_path() / ".reprise-modes" / staging_path.filename();
+}
 
 bool is_metadata(std::string_view name) { return name == ".zarray" || name == ".zattrs" || name == ".zmetadata"; }
 
@@ -155,13 +159,9 @@ std::uint64_t count_members(Disk& disk, const Path& directory) {
 }
 
 void mark_explicit_mode(Disk& disk, const Path& staging_path) {
-  const Path marker = files::get_mode_marker(staging_path);
+  const Path marker = get_mode_marker(staging_path);
   disk.create_directory(marker.parent_path());
   disk.create_directory(marker);
-}
-
-bool has_explicit_mode(Disk& disk, const Path& staging_path) {
-  return disk.exists(files::get_mode_marker(staging_path));
 }
 
 void rename_output(Disk& disk, const Path& source, const Path& target) {
@@ -169,7 +169,7 @@ void rename_output(Disk& disk, const Path& source, const Path& target) {
   const FileStatus status = disk.get_status(source);
   const std::uint32_t replaced_mode = disk.get_status(target).mode;
   if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode()) &&
-      !has_explicit_mode(disk, source)) {
+      !disk.exists(get_mode_marker(source))) {
     disk.set_mode(source, replaced_mode);
   }
   if (!status.is_directory) return disk.rename(source, target);

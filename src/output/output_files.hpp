@@ -23,9 +23,8 @@ void sync_members(Disk& disk, const Path& directory, std::span<const std::string
 void sync_all_members(Disk& disk, const Path& directory);
 std::uint64_t count_members(Disk& disk, const Path& directory);
 
-/// Makes rename_output() keep the mode of `staging_path`. The file server does the same for a task's chmod.
+/// Makes rename_output() keep the mode of `staging_path`.
 void mark_explicit_mode(Disk& disk, const Path& staging_path);
-bool has_explicit_mode(Disk& disk, const Path& staging_path);
 /// Renames `source` to `target`. A file with the default mode takes that of the file which it replaces, as if it had
 /// been written in place. So does a directory. A replaced directory ends up in the parent of `source`.
 void rename_output(Disk& disk, const Path& source, const Path& target);

@@ -134,7 +134,6 @@ void StagingArea::move_beside_target(StagedOutput& output) {
   const auto try_copy = [&] {
     try {
       if (!try_stage_beside_target(moved, output.size)) return false;
-      if (output.is_mode_explicit) mark_explicit_mode(disk, moved.staging_path);
       copy_content(disk, output.staging_path, moved.staging_path, OpenMode::replace);
       if (output.mode != disk.get_default_mode()) disk.set_mode(moved.staging_path, output.mode);
       return true;
@@ -148,7 +147,6 @@ void StagingArea::move_beside_target(StagedOutput& output) {
   const auto try_rename = [&] {
     try {
       if (!try_stage_beside_target(moved, 0)) return false;
-      if (output.is_mode_explicit) mark_explicit_mode(disk, moved.staging_path);
       disk.rename(output.staging_path, moved.staging_path);
       return true;
     } catch (const std::system_error&) {
@@ -234,7 +232,7 @@ void StagingArea::stage_output(std::uint64_t position) {
     const std::uint64_t size = context_.disk.open_file(output.staging_path, OpenMode::read)->get_size();
     const FileStatus status = context_.disk.get_status(output.staging_path);
     if (status.is_directory) throw std::system_error(std::make_error_code(std::errc::is_a_directory));
-    const bool is_mode_explicit = has_explicit_mode(context_.disk, output.staging_path);
+    const bool is_mode_explicit = files::take_staged_mode(output.staging_path);
     std::unique_lock lock(*monitor_);
     output.is_mode_explicit = is_mode_explicit;
     output.size = size;
@@ -246,6 +244,7 @@ void StagingArea::stage_output(std::uint64_t position) {
     lock.unlock();
     if (context_.location == OutputLocation::local && output.location == Location::node_directory)
       move_beside_target(output);
+    if (is_mode_explicit) mark_explicit_mode(context_.disk, output.staging_path);
     return;
   } catch (const std::system_error& error) {
     cause = error.what();

@@ -156,10 +156,7 @@ void detail::IssueState::declare_output(const TaskType& task, std::string_view p
 std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
   thread_local std::string result;
   if (resolved_output_path.empty()) return result = rebase_path(path);
-  // Machines may have different base directories.
-  const std::string base_directory = get_base_directory();
-  const bool is_relative = !path.starts_with('/') && resolved_output_path.starts_with(base_directory + '/');
-  return result = resolved_output_path.substr(is_relative ? base_directory.size() + 1 : 0);
+  return result = files::shorten_resolved_path(path, resolved_output_path);
 }
 
 }  // namespace reprise

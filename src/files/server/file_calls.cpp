@@ -9,7 +9,6 @@
 #include <cstddef>
 #include <random>
 
-#include "files/mode_marker.hpp"
 #include "files/process_status.hpp"
 #include "files/server/elf_files.hpp"
 
@@ -80,20 +79,6 @@ FileReply create_for_task(const FileState& file, int flags, mode_t mode, const A
   Descriptor descriptor = open_path(file.path, flags, mode & ~*access.umask);
   fchmod(descriptor.get(), mode & ~*access.umask);
   return {.descriptor = std::move(descriptor)};
-}
-
-/// A task sets the mode of the real file `path`. Has no effect unless that is in a staging directory.
-void mark_staged_mode(const FileView& view, const Path& path) {
-  const std::string directory = path.parent_path();
-  const bool is_staged = is_within(directory, get_parent_path(view.options.backup_directory) + "/staging") ||
-                         std::ranges::any_of(path.parent_path(), [](const Path& name) {
-                           return name.native().starts_with(hidden_name_prefix) && name.extension() == ".tmp";
-                         });
-  if (!is_staged || read_attributes(path).kind != FileKind::regular) return;
-  // A later epoch may have removed `directory`, which must not be created again.
-  const Path marker = get_mode_marker(path);
-  mkdir(marker.parent_path().c_str(), S_IRWXU);
-  mkdir(marker.c_str(), S_IRWXU);
 }
 
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
@@ -574,8 +559,27 @@ std::uint64_t FileCalls::count_links(const std::string& descriptor_path) {
   return file != nullptr ? copies_.count_links(*file) : 0;
 }
 
+void FileCalls::add_staged_mode(const Path& path) {
+  const bool is_staged = is_within(path.native(), get_parent_path(view_.options.backup_directory) + "/staging") ||
+                         std::ranges::any_of(path, [](const Path& name) {
+                           return name.native().starts_with(hidden_name_prefix) && name.extension() == ".tmp";
+                         });
+  if (!is_staged) return;
+  staged_mode_paths_.insert(path.lexically_normal());
+  counters_.has_staged_modes = true;
+}
+
+bool FileCalls::take_staged_mode(const std::string& staging_path) {
+  const std::string path = view_.resolve_path(staging_path, false, internal_access).path;
+  const bool is_set = staged_mode_paths_.contains(path);
+  const auto task_paths = get_descendants(staged_mode_paths_, get_parent_path(path));
+  staged_mode_paths_.erase(task_paths.begin(), task_paths.end());
+  counters_.has_staged_modes = !staged_mode_paths_.empty();
+  return is_set;
+}
+
 void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access) {
-  if (is_task(access)) return mark_staged_mode(view_, fs::read_symlink(descriptor_path));
+  if (is_task(access)) return add_staged_mode(fs::read_symlink(descriptor_path));
   if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)
     editor_.get_output_history().record_mode(find_open_file(*file, internal_access), mode & ALLPERMS,
                                              access.caller.position);
@@ -762,7 +766,7 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
   FileReply reply = look_up_file(path, flags, true, access);
   if (mode != 0 && is_task(access)) {
-    mark_staged_mode(view_, reply.text);
+    add_staged_mode(reply.text);
   } else if (mode != 0) {
     editor_.get_output_history().record_mode(view_.resolve_path(path, should_follow(flags), internal_access),
                                              mode & ALLPERMS, access.caller.position);

@@ -40,6 +40,8 @@ class FileCalls {
   FileReply traverse_tree(const std::string& path, const Access& access);
   FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
   ProgramFifos& get_fifos() { return fifos_; }
+  /// See Operation::take_staged_mode.
+  bool take_staged_mode(const std::string& staging_path);
   /// See Operation::report_mode.
   void record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access);
   /// See Operation::count_links.
@@ -67,6 +69,8 @@ class FileCalls {
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
  private:
+  /// A task sets the mode of the real file `path`. Has no effect unless that is in a staging directory.
+  void add_staged_mode(const Path& path);
   /// Returns the original or the output that the program has opened for reading as `descriptor_path`, or null.
   const FileState* find_read_file(const std::string& descriptor_path);
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
@@ -125,6 +129,7 @@ class FileCalls {
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.
+  std::set<std::string> staged_mode_paths_;
 };
 
 }  // namespace reprise::files

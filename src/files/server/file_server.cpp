@@ -763,6 +763,10 @@ FileReply FileServer::handle_output_request(const Request& request) {
       if (view_.options.are_outputs_local)
         note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       return {};
+    case Operation::take_staged_mode:
+      return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
+    case Operation::get_point_path:
+      return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:
       note_output_directories(view_, request.paths[0]);
       return {};

@@ -45,7 +45,6 @@ bool is_backdated(const std::string& staging_path, std::int64_t write_time) {
 }  // namespace
 
 std::string TaskOutputs::resolve_program_links(const std::string& path, std::uint64_t point_count) {
-  if (view_.changes.empty() || !view_.role.is_executing) return "";
   const std::size_t pattern_offset = point_count != 0 ? path.find("{}") : std::string::npos;
   const std::size_t length = pattern_offset != std::string::npos ? path.rfind('/', pattern_offset) : path.size();
   std::vector<FileState> links;
@@ -98,7 +97,25 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     add_output(output, view_.role.is_writer());
   }
   if (view_.role.is_writer()) add_launch_time(output);
+  // A fast-forward may end between the declaration of an output and its launch.
+  if (!editor_.has_created_symlink() || (!view_.role.is_executing && output.position < view_.role.start_position))
+    return "";
+  if (first_path != path) add_point_paths(output);
   return resolve_program_links(path, point_count);
+}
+
+void TaskOutputs::add_point_paths(const OutputDeclaration& output) {
+  point_paths_.erase(point_paths_.begin(), point_paths_.lower_bound(view_.oldest_task_position));
+  for (std::uint64_t point = 0; point < output.point_count; ++point) {
+    std::string path = resolve_program_links(format_point_path(output.path, output.point_count, point), 0);
+    if (!path.empty()) point_paths_[output.position + point] = std::move(path);
+  }
+  counters_.has_point_paths = !point_paths_.empty();
+}
+
+std::string TaskOutputs::get_point_path(std::uint64_t position) const {
+  const auto path = point_paths_.find(position);
+  return path != point_paths_.end() ? path->second : "";
 }
 
 void TaskOutputs::add_launch_time(const OutputDeclaration& output) {

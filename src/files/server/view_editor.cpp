@@ -167,6 +167,7 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
 }
 
 void ViewEditor::set_change(const std::string& path, FileView::Change change) {
+  has_created_symlink_ |= change.kind == FileKind::symlink;
   FileView::Change& entry = view_.changes[path];
   const bool is_declaration = change.source == FileSource::output && change.first_path == path;
   change.end_position = is_declaration || change.kind == FileKind::directory ? entry.end_position : end_position_;

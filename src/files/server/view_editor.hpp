@@ -67,6 +67,7 @@ class ViewEditor {
   /// The tasks before `position` have finished.
   void release_task_states(std::uint64_t position);
 
+  [[nodiscard]] bool has_created_symlink() const { return has_created_symlink_; }
   /// Only changes the view.
   void set_change(const std::string& path, FileView::Change change);
   /// The highest FileView::Change::end_position.
@@ -145,6 +146,7 @@ class ViewEditor {
   std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
+  bool has_created_symlink_ = false;
   bool is_moving_directory_ = false;  ///< One rename of the real directory follows.
 };
 
