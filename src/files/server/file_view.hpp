@@ -164,7 +164,7 @@ class FileView {
   void keep_tree(FileState file, const Retention& retention);
   /// `file` is absent until an output takes its path. Tells the repeats of this node's tasks, which have seen that.
   void announce_absence(const FileState& file);
-  /// For the writer. A saved store is about to replace the program's directory `path`.
+  /// For the writer. A saved store is about to get `path`, where the program has or may have had a directory.
   void announce_store(const std::string& path);
   /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
   bool may_hold_later_store(const std::string& path);

@@ -282,8 +282,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
         (file.is_kept || (file.source != FileSource::output && !view_.created_outputs.is_of_other_branch(file.path)))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode);
     }
-    if (should_keep_versions && output.is_store && file.source == FileSource::program && file.is_directory())
-      view_.announce_store(file.path);
+    if (should_keep_versions && output.is_store && file.source == FileSource::program) view_.announce_store(file.path);
     const auto member_usages = get_descendants(view_.usages, file.path);
     const bool is_original = file.source == FileSource::original;
     const auto is_needed = [&](const FileView::Usage& usage) {

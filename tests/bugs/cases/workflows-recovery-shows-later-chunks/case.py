@@ -14,7 +14,7 @@ from harness.verdict import Verdict
 
 
 def check_created_store(scenario: Scenario) -> Verdict:
-    command = [PYTHON, scenario.copy_source("model.py")]
+    command = [PYTHON, scenario.copy_source("replaced_store.py")]
 
     def kill_rank_zero(launcher: Process, run_directory: str) -> None:
         wait_until(Path(run_directory.removesuffix(".run"), "state.zarr/.zmetadata").exists, "the saved store")

@@ -1,4 +1,6 @@
 """Creates a state at rest with zarr, reads it after a checkpoint, saves it after 5 steps, and continues for 3 s."""
+import shutil
+import sys
 import time
 
 import reprise
@@ -27,5 +29,7 @@ runtime.wait(runtime.request_checkpoint())
 run_steps(1)
 runtime.write(level[tiles.whole], zarr.open("state.zarr", "r")["level"][:])
 run_steps(5)
+if "remove" in sys.argv:
+    shutil.rmtree("state.zarr")
 runtime.save_fields("state.zarr", {"level": level})
 run_steps(30)
