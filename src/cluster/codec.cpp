@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_
                                                 end_epoch, end_exit_status, peak_rss_bytes, has_followers,
                                                 are_outputs_synchronous, are_launches_synchronous, has_single_worker,
                                                 output_branch, parent_branch_line_count, superseding_epoch,
-                                                has_late_nodes, command_change_epoch, resume_name)
+                                                has_late_nodes, has_runtime, command_change_epoch, resume_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,

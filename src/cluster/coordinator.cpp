@@ -87,6 +87,13 @@ void Coordinator::announce_restore() {
   member_.apply_state(std::move(state));
 }
 
+void Coordinator::announce_runtime() {
+  if (state_.checkpoint || state_.history.has_runtime) return;
+  EpochState state = state_;
+  state.history.has_runtime = true;
+  member_.apply_state(std::move(state));
+}
+
 void Coordinator::update_lagging_spares() {
   std::vector<NodeId> spares;
   for (const auto& [id, child] : member_.get_children()) {
@@ -178,14 +185,11 @@ void Coordinator::check_end(const SubtreeState& total) {
   if (!outcome && state_.is_stopping && !progress.is_all_exited && (!progress.has_runtime || is_recovering_)) {
     outcome = create_stop_outcome(state_);
   }
-  if (!outcome && progress.is_all_exited && !progress.has_runtime && state_.checkpoint) {
-    outcome = Outcome{
-        state_.epoch,
-        1,
-        false,
-        "the command has ended without creating the Runtime that saved the checkpoint; pass --resume to continue",
-        {},
-        {}};
+  if (!outcome && progress.is_all_exited && !progress.has_runtime &&
+      (state_.checkpoint || state_.history.has_runtime)) {
+    outcome = Outcome{state_.epoch, 1, false, "the command has ended without creating the Runtime that ", {}, {}};
+    outcome->message += state_.checkpoint ? "saved the checkpoint; pass --resume to continue"
+                                          : "it had before the restart; check the program and the inputs of its script";
   }
   if (!outcome && progress.is_all_exited) {
     outcome = progress.has_stopped ? create_stop_outcome(state_) : Outcome{state_.epoch, 0, false, "", {}, {}};
@@ -234,6 +238,7 @@ void Coordinator::process_events() {
   const SubtreeProgress& progress = total.progress;
   if (auto state = committer_.find_acknowledged_state(progress)) acknowledge_checkpoint(*std::move(state));
   admission_.admit_spares(progress);
+  if (progress.has_runtime) announce_runtime();
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
   if (progress.is_all_running) {
     is_recovering_ = false;

@@ -33,6 +33,8 @@ class Coordinator final : public RootObserver {
   void acknowledge_checkpoint(EpochState state);
   /// Lets the nodes that keep a Node::fallback_state save the epoch's record.
   void announce_restore();
+  /// Without a checkpoint, nothing else would tell a later epoch that its script must start the program.
+  void announce_runtime();
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over();

@@ -154,7 +154,8 @@ void EpochMember::apply_state(EpochState state) {
   if (state_.spares != previous.spares) update_storage_membership();
   const bool is_verified = node_.fallback_state && (state_.is_restored || state_.is_acknowledged);
   if (is_verified) node_.fallback_state.reset();
-  if (state_.sequence != previous.sequence || is_verified) save_state();
+  if (state_.sequence != previous.sequence || is_verified || state_.history.has_runtime != previous.history.has_runtime)
+    save_state();
   node_.apply_metadata_store_config(state_.metadata_store);
   const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
   if (state_.is_acknowledged && is_new && state_.checkpoint) {

@@ -104,6 +104,7 @@ struct RunHistory : RunIdentity {
   std::uint64_t command_change_epoch = 0;
   std::string resume_name;      ///< The `--resume-from` of the command that started `first_epoch`.
   bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
+  bool has_runtime = false;     ///< Some program has created its Runtime before the first checkpoint.
 };
 
 /// Names the keys of a run in the metadata store.
