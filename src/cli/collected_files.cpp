@@ -1,6 +1,7 @@
 #include "cli/collected_files.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <set>
 
@@ -19,7 +20,7 @@ using storage::OutputRecord;
 
 std::string read_stamp(const std::string& path) {
   const files::FileAttributes file = files::read_attributes(path);
-  return fmt::format("{} {} {}", file.inode, file.size, file.modification_time);
+  return fmt::format("{} {} {} {}", file.inode, file.mode, file.size, file.modification_time);
 }
 
 std::uint64_t get_pack_epoch(const OutputRecord& record) {
@@ -47,20 +48,20 @@ bool CollectedFiles::is_restored_once(const OutputRecord& record) const {
          file->second.pack_epoch == get_pack_epoch(record);
 }
 
-std::map<std::string, std::string> CollectedFiles::find_sources(std::span<const files::OutputChange> changes) const {
+void CollectedFiles::visit_sources(
+    std::span<const files::OutputChange> changes,
+    const std::function<void(const files::OutputChange&, const std::string& path)>& visit) const {
   std::multimap<std::pair<std::string, std::uint64_t>, std::string> paths;  // By first path and version.
   for (const auto& [path, file] : files_) paths.insert({{file.first_path, file.position + 1}, path});
-  std::map<std::string, std::string> sources;
   for (const files::OutputChange& change : changes) {
     if (change.source_version == 0) continue;
     // The points of an index launch have successive positions.
     const std::pair last_key{change.source_path, change.source_position};
     for (auto entry = paths.lower_bound({change.source_path, change.source_version});
          entry != paths.end() && entry->first <= last_key; ++entry) {
-      if (read_stamp(entry->second) == files_.at(entry->second).stamp) sources[change.path] = entry->second;
+      if (read_stamp(entry->second) == files_.at(entry->second).stamp) visit(change, entry->second);
     }
   }
-  return sources;
 }
 
 void CollectedFiles::apply_changes(std::span<const files::OutputChange> changes,
@@ -77,7 +78,15 @@ void CollectedFiles::apply_changes(std::span<const files::OutputChange> changes,
   const auto get_hidden_path = [](const Path& path) {
     return path.parent_path() / fmt::format("{}link-{:x}", files::hidden_name_prefix, hash_value(path));
   };
-  const std::map<std::string, std::string> sources = find_sources(changes);
+  std::map<std::string, std::string> sources;  // By the path of the link.
+  visit_sources(changes, [&](const files::OutputChange& change, const std::string& path) {
+    if (change.new_mode == 0) {
+      sources[change.path] = path;
+    } else if (CollectedFile& file = files_.at(path); file.checkpoint_position != checkpoint_position_) {
+      disk_.set_mode(path, change.new_mode & ALLPERMS);
+      file.stamp = read_stamp(path);
+    }
+  });
   Files links;
   for (const files::OutputChange& change : changes) {
     const auto source = sources.find(change.path);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 
@@ -17,7 +18,7 @@ struct CollectedFile {
   std::string first_path;                 ///< Which its launch has named.
   std::uint64_t position = 0;             ///< Of its task.
   std::uint64_t checkpoint_position = 0;  ///< Of the last collection that has had it.
-  std::string stamp;                      ///< Its inode, size and time, which differ once the user has changed it.
+  std::string stamp;                      ///< Its inode, mode, size and time, which show a change by the user.
   bool is_restored_once = false;          ///< It is not restored again, although it still has copies.
   std::uint64_t pack_epoch = 0;           ///< Tells the versions of two branches apart. It is 0 for an empty file.
 };
@@ -43,8 +44,9 @@ class CollectedFiles {
  private:
   using Files = std::map<std::string, CollectedFile>;  ///< By absolute path without symbolic links.
 
-  /// Returns the path of the unchanged source of each link in `changes` that has one, by the path of the link.
-  [[nodiscard]] std::map<std::string, std::string> find_sources(std::span<const files::OutputChange> changes) const;
+  /// Calls `visit` with each unchanged file that is the source of one of `changes`.
+  void visit_sources(std::span<const files::OutputChange> changes,
+                     const std::function<void(const files::OutputChange&, const std::string& path)>& visit) const;
 
   Disk& disk_ = get_system_disk();
   Path list_path_;

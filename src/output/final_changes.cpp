@@ -59,6 +59,7 @@ void apply_final_changes(Disk& disk, std::span<const files::OutputChange> change
     versions[paths.contains(name) ? name : disk.resolve_path(record.path)][record.position] = &record;
   }
   for (const files::OutputChange& change : changes) {
+    if (change.new_mode != 0) continue;
     if (const auto [record, name] = find_record(versions, change.path, change.position); record != nullptr)
       name.empty() ? void(record->end_position = change.position) : record->replaced_members.push_back(name);
     const auto [source, name] = find_record(versions, change.source_path, change.source_position);

@@ -180,13 +180,20 @@ void OutputHistory::expire_removed_outputs(std::uint64_t acknowledged_position) 
 }
 
 void OutputHistory::save_final_changes() const try {
-  if (!view_.role.is_writer() || entries_.empty()) return;
+  if (!view_.role.is_writer() || (entries_.empty() && mode_changes_.empty())) return;
   std::vector<OutputChange> changes;
   for (const auto& [path, entry] : entries_) {
     // A launch has followed that change, so the final checkpoint knows what the path holds.
     if (hidden_files_.contains(path)) continue;
     changes.push_back(entry.change);
     if (entry.source) changes.back().source_version = entry.source->second;
+  }
+  for (const auto& [key, change] : mode_changes_) {
+    changes.push_back({.path = "",
+                       .source_path = change.source_path,
+                       .source_position = change.source_position,
+                       .new_mode = change.new_mode,
+                       .source_version = key.second});
   }
   write_file_atomically(
       get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
