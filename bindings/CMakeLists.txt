@@ -30,8 +30,8 @@ set_target_properties(reprise PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINA
 target_compile_options(reprise PRIVATE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-std=f2018;-frecursive>")
 target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 # For users' Fortran code. Tasks run on several threads, so large local arrays must not be static. A launch is located
-# by its return address, so the optimizer must not merge two calls into one.
-set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge)
+# by its return address, so the optimizer must not merge two calls into one, nor turn one into a jump.
+set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge -fno-optimize-sibling-calls)
 target_compile_options(reprise INTERFACE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${reprise_fortran_options}>")
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)

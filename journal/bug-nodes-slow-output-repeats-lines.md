@@ -1,6 +1,6 @@
 # While standard output is slow, `reprise node` commits no checkpoint, and a successor repeats all lines
 
-Case: nodes-slow-output-repeats-lines. Found by the model that owns the wrappers, from a failure of
+Cases: nodes-slow-output-repeats-lines and nodes-cut-coordinator-repeats-lines. Found by the model that owns the wrappers, from a failure of
 `MachineRun.ACutOffCoordinatorIsReplacedAndRejoins` on a loaded machine. 0.4.0 passes, since it did not sync.
 
 **Symptom.** With a sync of 0.5 s, the successor of a killed coordinator repeated all 219 lines.
@@ -18,3 +18,4 @@ from a power loss before it, so a count that is sent earlier would lose lines. T
 
 **Replaced test.** That test demanded no repeat after a cut at any moment, and cut right after a checkpoint, when the next batch is being
 synced. It now pauses the other nodes until the coordinator is idle, cuts, and lets them continue. It still allows no repeated line.
+A second reader found that less strict, so the second case cuts during a sync, and allows only that batch to repeat.
