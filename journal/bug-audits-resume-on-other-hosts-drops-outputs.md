@@ -15,3 +15,6 @@ removed only on that file system. The mount of the run directory has a constant 
 removed and whose copies were not yet released.
 
 **What remains.** A scratch directory that is purged in place is a removal by the user. The records of 0.4.0 have no id, and match every file system.
+
+**A regression** (entries-overlay-restores-removed-outputs; a model tester of the part `entries`). The search for the mount began at the file, which on overlayfs
+can have another device number than its directory. It now begins at the directory.

@@ -16,3 +16,5 @@
 - From the same tester, and on 3920f81 too: A redirection of `main` replaced the router, and took the lines of a task that redirected at that
   time. So did its end. The tasks' targets now belong to the stream's name, and `main` changes only the stream behind the router.
   Case: times-main-redirect-takes-task-lines.
+- Regression of that, found by a model tester of the part `entries`: Another thread's own redirection captured nothing while a task redirected.
+  Such a thread now follows its own redirection, or else the latest of any thread. Case: entries-thread-redirect-ignored.

@@ -74,7 +74,7 @@ class Disk {
   virtual Path resolve_path(const Path& path) { return ("/" / path).lexically_normal(); }
   /// Follows symbolic links.
   virtual FileStatus get_status(const Path& path) = 0;
-  /// Returns the mount of `path`, or of its nearest existing ancestor.
+  /// Returns the mount of the nearest existing ancestor of `path`.
   virtual MountIdentity identify_mount(const Path& /*path*/) { return {}; }
   virtual void set_mode(const Path& /*path*/, std::uint32_t /*mode*/) {}
   /// The mode that the umask gives a new file.

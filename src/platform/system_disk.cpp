@@ -91,7 +91,7 @@ class SystemDisk final : public Disk {
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
   MountIdentity identify_mount(const Path& path) override {
-    Path directory = resolve_path(path);
+    Path directory = resolve_path(path).parent_path();  // On overlayfs, a file may have another device number.
     struct statx status {};
     const auto read_status = [](const Path& entry, struct statx& result) {
       return statx(AT_FDCWD, entry.c_str(), 0, STATX_BTIME | STATX_MNT_ID, &result) == 0;

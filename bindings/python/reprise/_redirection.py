@@ -23,6 +23,8 @@ thread_state = ThreadState()
 router_lock = threading.RLock()
 # By stream name, the present targets of tasks, each with the id of its thread.
 task_targets: defaultdict[str, list[tuple[int, Any]]] = defaultdict(list)
+# By stream name, all present redirections, each with the id of its thread.
+active_redirections: defaultdict[str, list[tuple[int, object]]] = defaultdict(list)
 # By stream name, id of the program's stream and level. They outlive their use, since print() only borrows sys.stdout.
 routers: dict[tuple[str, int, int], "StreamRouter"] = {}
 
@@ -38,8 +40,9 @@ class StreamRouter:
     def _list_streams(self) -> list[Any]:
         targets = list(task_targets[self._stream_name])
         thread_id = threading.get_ident()
-        if targets and not is_in_concurrent_task() and thread_id != threading.main_thread().ident:
-            thread_id = targets[-1][0]  # A task may have started this thread.
+        owner_ids = [owner_id for owner_id, _ in list(active_redirections[self._stream_name])]
+        if owner_ids and thread_id not in (*owner_ids, threading.main_thread().ident) and not is_in_concurrent_task():
+            thread_id = owner_ids[-1]  # That one may have started this thread.
         return [self._program_stream, *(target for owner_id, target in targets if owner_id == thread_id)]
 
     def _use_stream(self, function: Callable[[Any], Any]) -> Any:
@@ -81,6 +84,7 @@ def enter_redirection(redirection: Any) -> Any:
     stream_name = redirection._stream
     with router_lock:
         stream = getattr(sys, stream_name)
+        active_redirections[stream_name].append((threading.get_ident(), redirection))
         if is_in_concurrent_task():
             thread_state.redirections.append(redirection)
             task_targets[stream_name].append((threading.get_ident(), redirection._new_target))
@@ -94,6 +98,9 @@ def enter_redirection(redirection: Any) -> Any:
 def exit_redirection(redirection: Any, *details: object) -> None:
     stream_name = redirection._stream
     with router_lock:
+        entries = active_redirections[stream_name]
+        for index in [index for index, entry in enumerate(entries) if entry[1] is redirection][-1:]:
+            del entries[index]  # There is none if the redirection precedes the import of this module.
         if redirection in thread_state.redirections:
             thread_state.redirections.remove(redirection)
             targets, thread_id = task_targets[stream_name], threading.get_ident()

@@ -109,8 +109,12 @@ def wait_before_shutdown() -> None:
     The interpreter calls threading._shutdown first when it ends. Every public hook runs after those of later imports.
     """
     shut_down = getattr(threading, "_shutdown")
+    script_globals = vars(sys.modules["__main__"])
+    script_path = script_globals.get("__file__")
 
     def wait_and_shut_down() -> None:
+        if script_path is not None:  # The interpreter has deleted it after the script's last statement.
+            script_globals.setdefault("__file__", script_path)
         _reprise.wait_for_local_tasks()
         shut_down()
 
