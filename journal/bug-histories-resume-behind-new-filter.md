@@ -17,5 +17,7 @@ avoided, because the wait log is gone, and the number of lines in a filter's buf
 
 - Counting the filter's input as its output is wrong for `mawk '/step/'`.
 - Dropping lines whose text was the last to be printed loses those that recur, such as a separator.
-- Sending the fast-forward to `/dev/null` loses the start of a line that the checkpoint divides, a header that the filter needs, and the later
-  output of a child process that starts meanwhile.
+
+**Failed attempt.** A prototype sent the output of the resume's fast-forward to `/dev/null`. The case passed, but a line that the checkpoint
+divides lost its start, and a later recovery repeated a line, because its filter had seen other input. A filter such as `sort` would also
+miss the set-up's lines.
