@@ -232,6 +232,11 @@ void call_flush(void (*flush)(Number*), const Number* unit) {
   flush_numbered_unit(&number, [&] { flush(&number); });
 }
 
+/// `command` without its trailing blanks, up to its first null character.
+std::string trim_command(std::string_view command) {
+  return std::string(command.substr(0, std::min(command.find_last_not_of(' ') + 1, command.find('\0'))));
+}
+
 /// Returns the wait status of a task's `command`. libgfortran would first flush all units, by a hidden function.
 int run_task_command(std::string_view command) {
   for (const StandardUnit& unit : standard_units) {
@@ -239,8 +244,7 @@ int run_task_command(std::string_view command) {
     call_flush(get_library().flush_unit, &number);
   }
   get_written_units().flush_units();
-  return std::system(
-      std::string(command.substr(0, command.find_last_not_of(' ') + 1)).c_str());  // NOLINT(cert-env33-c)
+  return std::system(trim_command(command).c_str());  // NOLINT(cert-env33-c)
 }
 
 /// The results and errors are those of `execute`, which is libgfortran's EXECUTE_COMMAND_LINE.
@@ -252,7 +256,7 @@ void execute_command_line(ExecuteCommandLine<Integer>* execute, std::string_view
                    message.size());
   if (should_wait != nullptr && *should_wait == 0) {
     // The shell starts it in the background. With `:`, an empty command is valid too.
-    const bool has_started = run_task_command(fmt::format("(:; {}\n) &", command)) != -1;
+    const bool has_started = run_task_command(fmt::format("(:; {}\n) &", trim_command(command))) != -1;
     if (command_status != nullptr) *command_status = has_started ? 0 : 2;
     if (command_status == nullptr && !has_started)
       get_library().report_error("EXECUTE_COMMAND_LINE: cannot start a child process");
