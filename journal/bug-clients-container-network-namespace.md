@@ -15,3 +15,5 @@ of the fix unlinked the file at once for that reason, and so left the second cas
 
 **Rejected.** A socket in the run directory makes `shutil.copytree` and `std::filesystem::copy` of a backup fail. An inherited descriptor is
 lost when a process closes those that it does not know.
+
+The case clients-container-with-own-shared-memory shows the remainder, and is expected to fail.

@@ -12,3 +12,5 @@ checkpoint stores that number. If a fast-forward has the same one, the filter ha
 
 **Remainder.** Otherwise the checkpoint's count is used, as before. Adding the number of missing messages would be exact for a filter that
 passes them on, but would repeat lines behind one that drops them, which is right today.
+
+The case pipes-task-messages-shift-held-lines shows the remainder, and is expected to fail.

@@ -18,3 +18,5 @@ filter and behind `tee`, `grep`, `mawk` and `tail -n 1`.
 **Failed attempt.** Discarding the count of 0.4.0 after a stop gave exact output in 4 of 4 runs without a filter, with and without `echo`. Behind
 `mawk` it repeated 183 and 207 of 1,500 lines: the filter printed at its exit what it had held at the checkpoint. Both kinds of line
 only raise the count above the checkpoint's, and so do the lines of a run that was killed.
+
+The case upgrades-stopped-script-without-log shows the remainder, and is expected to fail.

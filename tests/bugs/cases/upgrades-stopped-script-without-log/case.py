@@ -1,0 +1,32 @@
+"""Bug: The resume of a script that 0.4.0 has stopped loses lines if the launcher can read no node's program.log.
+
+Trigger: As in upgrades-stopped-script-loses-lines. The case removes the logs, as if they were on other machines.
+
+Control: The logs stay.
+"""
+
+import signal
+
+from harness.processes import require
+from harness.runs import LocalRun
+from harness.scenario import Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def check_lines(scenario: Scenario) -> Verdict:
+    command = ["bash", "-c", f"{scenario.build_program('row_writer.cpp')} 200; echo end"]
+    run = LocalRun(scenario)
+    run.start_launcher(["--nodes", 2], command)
+    run.wait_for_line("step 5 ")
+    run.launcher.send_signal(signal.SIGTERM)
+    require(run.wait_for_exit() == 143, f"the stop failed: {run.read_error()}")
+    (run.run_directory / "printed-lines").write_text(f"{len(run.read_lines()) + 1:20}\n")
+    if not scenario.is_control:
+        for path in run.run_directory.glob("*/program.log"):
+            path.unlink()
+    status = run.run_to_end(["--nodes", 2, "--resume"], command)
+    line_count = len(run.read_lines())
+    return (status, line_count) == (0, 201), "status 0 and 201 lines", f"status {status} and {line_count} lines"
+
+
+run_scenario(check_lines)
