@@ -12,8 +12,16 @@ file that is first read after the last checkpoint.
 node's log, and in a local run with those of all nodes. It stops and names the file, as it does after a checkpoint. The executable is pinned, and a
 file that a task changes without declaring it is no input, so neither is compared.
 
+**Mistakes of the first fix,** found by a model tester of the part `endings`.
+
+- A file that was missing from a listing, or for a task, left no record to compare (endings-recovery-misses-removed-input). An epoch now starts by looking for each
+  logged file that its checkpoint lacks, unless the run has removed that file.
+- An equal copy of a large file was refused, since only rank 0 hashed (endings-recovery-refuses-equal-large-input). On one machine, its first reader now does. On several,
+  that would read a shared file once for each, so the samples decide until the hash exists.
+- A file that tasks passed between nodes without declaring it was refused if its content varied (core-recovery-accepts-own-changes, found by the author). Files that are newer than the epoch are no longer logged.
+
 **Rejected.** Records in the agent's memory: the killed agent may be the only one whose task has read the file.
 
-**Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that was absent and now exists; a power loss, since the log is not synced.
+**Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that arrived during the epoch; a file that was absent and now exists; a power loss, since the log is not synced.
 
 **Cost.** One `write` for each input. A recovery after such an edit now stops even if the edit does not affect the result.

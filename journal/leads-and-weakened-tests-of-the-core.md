@@ -10,7 +10,7 @@ By a model that wrote none of the tests below. [bug-leads-of-the-core.md](bug-le
 least 32 positions, each ending with a fragment, whatever the tasks cost, and a checkpoint takes effect where the foremost node is. In seed 47 that is 9 steps of 1.6 s. The pause plays no part.
 
 **Experiment.** With rounds of at least 4 positions, 5 seeds fail. With fragments of 4 tasks too, 3 still do (148, 207, 315), so these two bounds are only part of
-the lead. The rest was not isolated. A candidate is a round length that was chosen before the map changed.
+the lead. A trace of the seeds 207 and 315 rules out a round length that was chosen before the map changed: every round has the minimum, and takes the slowest node 2 to 5 s.
 
 **Not changed.** Shorter rounds would also limit how far independent chains overlap, and fragments must not depend on time. The manual states this wait. The schedule's limit is unchanged.
 
@@ -36,7 +36,7 @@ fsync of standard output, which precedes the announcement of the count. In the o
 | `check_task_times` | Sound. A late task passes only if its process is seen without a rank before it reaches the acknowledged position, which a wrong resume is not |
 | `--lost-records` | No test in CI passes it. The runs that did prove nothing about the completeness of standard output |
 | The mutation check | All 26 patches still apply. Searching further seeds does not weaken it, since the expected message must appear and the seed must pass without the patch. It was not run. The gaps of the simulator remain |
-| The fault tests of files outside tasks | Not read again |
+| The fault tests of files outside tasks | The changes of six commits from 2d5a260 to 69767df to existing files of `tests/faults` and `tests/promises` only add cases or comparisons. Other directories were not read again |
 | Results without a sequential reference | `coastal --refine 2 --tiles 7200` for 40 steps on 4 nodes, and `dunmere --tiles 8` for 200,000 steps on 2 (59 million tasks, 39 MB at most), have the checksums of `--sequential`. The runs on 64 and 800 machines, and the recovery after 6 billion launches, remain without one |
 
 ## Leads
@@ -44,10 +44,13 @@ fsync of standard output, which precedes the announcement of the count. In the o
 | Lead | State |
 | --- | --- |
 | The repair report exceeds a frame; tile counts grow; `launch_at` with 2^32 tiles; conditional releases; a lossy coordinator; a wrapper continues after a stop; a stale count of lines; a deposed outcome; a restarted agent never exits; exit status 2; SIGXFSZ; large futures; a quota on private copies | Each has a `bug-*.md` |
+| The local launcher does not restart an agent that exits while it holds an outcome, which is later withdrawn | True by reading, and not reproduced. A withdrawal needs a new epoch, so the run has a quorum |
+| SIGTERM to the one machine with all active nodes stops a run that has enough spares; a rejoining node's options are not compared | Untried |
+| `abort()` in a task on another rank; a field name that is not UTF-8 | Refuted. The first ends the run within 2 s, and a run with the second recovers and finishes |
 | A refused launch leaves its output's directory; rewritten files of `main` take space | Known issues |
 | `failed_run_lines` on another rank 0 | `OutputBranch.PassesTheLastLinesOfAFailedRunToAnyCoordinator` |
 | An output returns to an older version for 40 ms; a standby with loop state fails on the discarded log; positions beyond 2^32; the legacy test in a run of 0.3.0 | Untried |
 | Other users' files: proxies, EPERM, `mv`, execute-only children, left links, a taken hidden name | Untried here |
-| Sparse inputs; a working directory beyond `PATH_MAX`; SIGTERM behind 20,000 outputs; a field name that is not UTF-8; damaged `printed-lines` or `file-versions/`; the verified 4 KiB of a kept original; revisions in a site's etcd; over 1,024 replaced files | Untried |
+| Sparse inputs; a working directory beyond `PATH_MAX`; SIGTERM behind 20,000 outputs; damaged `printed-lines` or `file-versions/`; the verified 4 KiB of a kept original; revisions in a site's etcd; over 1,024 replaced files | Untried |
 
 The random programs of the dataflow campaign passed 395 new seeds in 15 minutes.

@@ -283,8 +283,9 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   try {
     remove_etcd_files(config.agent.directory);
     clean_up_outputs(get_system_disk(), config.agent, outcome);
-    // The run may continue without a node that leaves or is refused.
-    clean_up_program_files(config.agent, outcome.epoch != 0 || (is_refused && has_linked_journal));
+    // The run may continue without a node that leaves, is cut off or is refused.
+    clean_up_program_files(config.agent,
+                           (outcome.epoch != 0 && !outcome.is_unconfirmed) || (is_refused && has_linked_journal));
   } catch (const std::exception& error) {
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + " cannot clean up: " + error.what()});
   }

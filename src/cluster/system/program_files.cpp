@@ -175,7 +175,7 @@ std::vector<std::string> finish_program_files(const AgentConfig& agent, const Ou
   const std::scoped_lock lock(final_server_mutex);
   if (final_server && outcome.epoch != 0) final_server->finish_run(outcome.epoch, outcome.exit_status == 0);
   std::error_code ignored;
-  remove_all(get_node_directory(agent) / input_log_directory_name, ignored);
+  if (!outcome.is_unconfirmed) remove_all(get_node_directory(agent) / input_log_directory_name, ignored);
   std::vector messages{files::prune_backups(get_backup_directory(agent), fs::current_path(ignored))};
   if (const std::string path = final_server ? final_server->get_uncertain_path() : "";
       !path.empty() && agent.id < max_explaining_node_count &&

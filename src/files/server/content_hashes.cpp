@@ -64,6 +64,19 @@ void ContentHashes::start_hashing(const std::string& location, const Fingerprint
   if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { hash_files(stop); });
 }
 
+void ContentHashes::start_hashing_once(const std::string& location, const Fingerprint& fingerprint,
+                                       std::uint64_t epoch) {
+  if (fingerprint.size <= max_small_file_bytes) return;
+  const std::string note_name = fmt::format("started-{}-{}", epoch, get_note_name(fingerprint));
+  if (journal_.read_note(note_name)) return;
+  journal_.write_note(note_name, 1);
+  start_hashing(location, fingerprint);
+}
+
+bool ContentHashes::has_whole_hash(const Fingerprint& fingerprint) {
+  return fingerprint.size > max_small_file_bytes && journal_.read_note(get_note_name(fingerprint));
+}
+
 void ContentHashes::wait_for_hashing() {
   std::unique_lock lock(mutex_);
   has_changed_.wait_for(lock, hashing_timeout,

@@ -39,7 +39,7 @@ void InputLog::load_entries(const std::string& log_path) {
   }
 }
 
-std::optional<Fingerprint> InputLog::find_read(const std::string& path) {
+void InputLog::load_earlier_epochs() {
   if (std::exchange(end_epoch_, role_.epoch) != role_.epoch) {
     for (const std::string& directory : options_.readable_directories) {
       std::error_code error;
@@ -48,6 +48,19 @@ std::optional<Fingerprint> InputLog::find_read(const std::string& path) {
       }
     }
   }
+}
+
+std::vector<std::string> InputLog::list_read_paths() {
+  load_earlier_epochs();
+  std::vector<std::string> paths;
+  for (const auto& [path, fingerprint] : earlier_reads_) {
+    if (fingerprint) paths.push_back(path);
+  }
+  return paths;
+}
+
+std::optional<Fingerprint> InputLog::find_read(const std::string& path) {
+  load_earlier_epochs();
   const auto entry = earlier_reads_.find(path);
   return entry == earlier_reads_.end() ? std::nullopt : entry->second;
 }

@@ -25,8 +25,11 @@ class InputLog {
   void exclude_path(const std::string& path) { append_entry(path, std::nullopt); }
   /// What an earlier epoch has read at `path`.
   std::optional<Fingerprint> find_read(const std::string& path);
+  /// The paths for which find_read() has a result.
+  std::vector<std::string> list_read_paths();
 
  private:
+  void load_earlier_epochs();
   void append_entry(const std::string& path, const std::optional<Fingerprint>& fingerprint);
   void load_entries(const std::string& log_path);
 

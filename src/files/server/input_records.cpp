@@ -5,6 +5,7 @@
 #include "encoding/document.hpp"
 #include "files/server/local_file_system.hpp"
 #include "files/server/moved_paths.hpp"
+#include "files/server/system_files.hpp"
 
 namespace reprise::files {
 
@@ -94,7 +95,12 @@ void InputRecords::record_read(const FileState& file, std::uint64_t position, bo
   record.read_position = std::min(record.read_position, position);
   record.is_declared |= is_declared;
   add_own_record(file.first_path, record);
-  if (role_.has_rank_zero) hashes_.start_hashing(file.location, record.fingerprint);
+  if (role_.has_rank_zero) {
+    hashes_.start_hashing(file.location, record.fingerprint);
+  } else if (role_.is_executing && !has_other_machines_) {
+    // Rank 0 learns of a task's input only at the next checkpoint.
+    hashes_.start_hashing_once(file.location, record.fingerprint, role_.epoch);
+  }
 }
 
 void InputRecords::record_link(const FileState& file, std::uint64_t position) {
@@ -118,7 +124,7 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
   verify_record(path, record);
   // Until exclude_executable(), `path` may be the executable.
   if (role_.is_executing && !executable_path_.empty()) verify_logged_read(path, record);
-  if (role_.is_executing && record.is_read() && !own_records_[path].is_read()) log_.add_read(path, record.fingerprint);
+  if (role_.is_executing && record.is_read() && !own_records_[path].is_read()) log_read(path, record);
   own_records_[path] = record;
   // Machines may differ in the files that the program only finds, such as the output of an earlier run.
   if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
@@ -134,6 +140,7 @@ void InputRecords::exclude_executable(const std::string& path) {
   }
   if (!role_.is_executing) return;
   for (const auto& [input_path, record] : own_records_) verify_logged_read(input_path, record);
+  require_logged_inputs();
 }
 
 void InputRecords::record_task_change(const std::string& path) {
@@ -144,10 +151,29 @@ void InputRecords::record_task_change(const std::string& path) {
   }
 }
 
+void InputRecords::log_read(const std::string& path, const InputRecord& record) {
+  // A newer file may be the undeclared one of another node's task, whose repeat writes or removes it again.
+  const std::int64_t change_time = read_change_time(get_target(path));
+  if (change_time != 0 && change_time <= role_.start_time) log_.add_read(path, record.fingerprint);
+}
+
+// The code that read them runs again, and may miss one in a listing or in a task, which leaves no record.
+void InputRecords::require_logged_inputs() {
+  for (const std::string& path : log_.list_read_paths()) {
+    const auto known = known_records_.find(path);
+    if ((known != known_records_.end() && known->second.is_read()) || path == executable_path_ ||
+        path.ends_with(link_key_suffix) || read_change_time(path) != 0)
+      continue;
+    journal_.read_new_entries({});
+    if (!journal_.get_versions().contains(path)) refuse_input(path, {}, "it is missing");
+  }
+}
+
 void InputRecords::start_execution() {
+  require_logged_inputs();
   for (const auto& [path, record] : own_records_) {
     verify_logged_read(path, record);
-    if (record.is_read()) log_.add_read(path, record.fingerprint);
+    if (record.is_read()) log_read(path, record);
   }
 }
 
@@ -183,6 +209,9 @@ void InputRecords::verify_logged_read(const std::string& path, const InputRecord
   if (!fingerprint) return;
   InputRecord logged{.fingerprint = *fingerprint, .is_declared = record.is_declared};
   if (record.is_absent() && !record.is_present()) refuse_input(path, logged, "it is missing");
+  // Only the samples can be compared, since that hash may never have started.
+  if (has_other_machines_ && !hashes_.has_whole_hash(*fingerprint))
+    logged.fingerprint.modification_time = record.fingerprint.modification_time;
   if (record.is_read()) verify_fingerprint(path, record, logged, false);
 }
 

@@ -136,6 +136,8 @@ class InputRecords {
   /// The file that the record `path` stands for in this process.
   [[nodiscard]] const std::string& get_target(const std::string& path) const;
   void verify_record(const std::string& path, const InputRecord& record);
+  void log_read(const std::string& path, const InputRecord& record);
+  void require_logged_inputs();
   void verify_logged_read(const std::string& path, const InputRecord& record);
   void verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known, bool may_have_grown);
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.

@@ -1,5 +1,5 @@
-// Replaces restart.txt and state.txt and removes queue.txt, after it has read them. Its tasks update cache.txt without
-// declaring it. Step 6 waits until the file REPRISE_DIRECT_PATHS exists.
+// Replaces restart.txt and state.txt and removes queue.txt, after it has read them. Its tasks update cache.txt and pass
+// on pid.txt without declaring them. Step 6 waits until the file REPRISE_DIRECT_PATHS exists.
 #include <unistd.h>
 
 #include <cstdio>
@@ -21,6 +21,9 @@ long add_inflow(reprise::ReadWrite<long> level, long inflow, int step, reprise::
   return level[0];
 }
 
+int write_pid(reprise::Read<long> /*tile*/) { return (std::ofstream("pid.txt") << getpid()).good(); }
+int read_pid(reprise::Read<long> /*tile*/) { return read_number("pid.txt") != 0; }
+
 int main() {
   const long inflow = read_number("restart.txt") + read_number("state.txt") + read_number("queue.txt");
   std::remove("queue.txt");
@@ -31,6 +34,8 @@ int main() {
     const long result = runtime.wait(runtime.launch<add_inflow>(level[tiles[1]], inflow, step, "state.txt"));
     std::ofstream("restart.txt") << result;
     if (access("state.txt", F_OK) != 0) return 1;  // It waits for the publication.
+    runtime.wait(runtime.launch<write_pid>(level[tiles[0]]));
+    for (int tile = 1; step == 3 && tile < 3; ++tile) runtime.wait(runtime.launch<read_pid>(level[tiles[tile]]));
     std::printf("step %d %ld\n", step, result);
   }
 }

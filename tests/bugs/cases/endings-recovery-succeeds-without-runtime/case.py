@@ -24,7 +24,7 @@ SCRIPT = 'for name in $(cat queue.txt); do "$0" "$name"; done'
 
 
 def check_recoveries(scenario: Scenario) -> Verdict:
-    command = ["bash", "-ec", SCRIPT, scenario.build_program("model.cpp")]
+    command = ["bash", "-ec", SCRIPT, scenario.build_program("inflow_model.cpp")]
     marker = scenario.create_directory("direct") / "continue"
     os.environ["REPRISE_DIRECT_PATHS"] = str(marker)
     marker.touch()
