@@ -90,7 +90,7 @@ enum class Operation : std::uint8_t {
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them. For chmod(2), `value` is S_IFREG | mode.
-  locate,             ///< Returns a path that the kernel can load or enter, or execute if `flags` is X_OK.
+  locate,             ///< Returns a path for the kernel. `flags` is X_OK for a program, and R_OK for its interpreter.
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".
   list_directory,         ///< Returns a file of dirent64 records.

@@ -86,7 +86,7 @@ struct InterpreterLine {
 
   explicit InterpreterLine(const char* location) {
     if (syscall(SYS_faccessat, AT_FDCWD, location, X_OK) != 0) return;
-    const long descriptor = syscall(SYS_openat, AT_FDCWD, location, O_RDONLY | O_CLOEXEC);
+    const long descriptor = syscall(SYS_openat, AT_FDCWD, location, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     syscall(SYS_read, descriptor, text.data(), text.size() - 1);
     syscall(SYS_close, descriptor);
     if (text[0] != '#' || text[1] != '!') return;
@@ -100,10 +100,19 @@ struct InterpreterLine {
   }
 };
 
+/// Records the interpreter that the kernel opens for `location`, which may in turn be a script.
+void report_interpreters(const char* location, int depth = 0) {
+  constexpr int max_depth = 5;  // The kernel's limit.
+  const InterpreterLine line(location);
+  if (line.interpreter == nullptr || depth == max_depth) return;
+  report_interpreters(ServerCall(Operation::locate, {AT_FDCWD, line.interpreter}, R_OK).get_path(), depth + 1);
+}
+
 /// Starts the view's file `path`. A script gets that path as $0, even if its content is in a private copy.
 template <class Start>
 int start_executable(const char* path, char* const* arguments, char* const* variables, const Start& start) {
   const ServerCall reply(Operation::locate, {AT_FDCWD, path}, X_OK);
+  report_interpreters(reply.get_path());
   if (reply.get_path() == path) return start(path, arguments, variables);
   const InterpreterLine line(reply.get_path());
   const std::size_t argument_count = count_strings(arguments);

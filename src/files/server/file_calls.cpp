@@ -774,7 +774,7 @@ FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_
   return reply;
 }
 
-FileReply FileCalls::locate_file(const std::string& path, bool is_executed, const Access& access) {
+FileReply FileCalls::locate_file(const std::string& path, int flags, const Access& access) {
   FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
   if (!file.exists()) throw_errno(ENOENT);
@@ -792,15 +792,15 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
     if (!location.empty()) return {.text = std::move(location), .value = is_generated};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
-  if (is_executed && !is_task(access) && is_statically_linked(file.location)) {
+  if (flags == X_OK && !is_task(access) && is_statically_linked(file.location)) {
     throw Error(
         fmt::format("code outside tasks starts {}, which is statically linked, so every node and every recovery would "
                     "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
                     view_.format_path(file.path), direct_paths_variable));
   }
-  if (is_executed && file.source == FileSource::original && file.kind == FileKind::regular &&
+  if (flags != 0 && file.source == FileSource::original && file.kind == FileKind::regular &&
       ::access(file.location.c_str(), R_OK | X_OK) == 0 && !is_own_executable(file.location))
-    view_.record_read(file, access);
+    view_.record_read(file, access, InputUse::execution);
   if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
@@ -997,7 +997,7 @@ FileReply FileCalls::declare_input(const std::string& path, const Access& access
   FileState file = find_existing_file(path, true, access);
   if (is_direct(file)) file = view_.find_original(fs::canonical(file.path));
   if (file.kind != FileKind::regular) throw_errno(file.is_directory() ? EISDIR : EINVAL);
-  view_.record_read(file, access, true);
+  view_.record_read(file, access, InputUse::declaration);
   return {};
 }
 

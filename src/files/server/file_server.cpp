@@ -797,7 +797,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::change_attributes:
       return calls_.change_attributes(path, flags, request.value, access);
     case Operation::locate:
-      return flags == X_OK ? locate_executable(path, access) : calls_.locate_file(path, false, access);
+      return flags == X_OK ? locate_executable(path, access) : calls_.locate_file(path, flags, access);
     case Operation::canonicalize:
       return calls_.canonicalize_path(path, access);
     case Operation::list_directory:
@@ -826,7 +826,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
 }
 
 FileReply FileServer::locate_executable(const std::string& path, const Access& access) try {
-  return calls_.locate_file(path, true, access);
+  return calls_.locate_file(path, X_OK, access);
 } catch (const std::system_error& error) {
   // The user may delete the program during the run, and its script starts it again in a recovery.
   std::error_code ignored;

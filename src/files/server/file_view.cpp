@@ -751,11 +751,11 @@ FileState FileView::require_content(FileState file, const Access& access) {
                           is_program ? "the program" : "a task", format_path(file.path)));
 }
 
-FileState FileView::record_read(const FileState& file, const Access& access, bool is_declared) {
+FileState FileView::record_read(const FileState& file, const Access& access, InputUse use) {
   check_original(file, true);
   FileState located_file = require_content(file, access);
   if (!is_input(located_file)) return located_file;
-  records.record_read(located_file, access.caller.position, is_declared);
+  records.record_read(located_file, access.caller.position, use);
   if (access.caller.scope == Scope::program) records.record_link(located_file, access.caller.position);
   return located_file;
 }

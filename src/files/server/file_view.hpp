@@ -144,7 +144,7 @@ class FileView {
   /// The program depends on whether `file` exists.
   void record_lookup(const FileState& file, const Access& access);
   /// The program or a task depends on the content of `file`. Returns `file` with a location, or throws Error.
-  FileState record_read(const FileState& file, const Access& access, bool is_declared = false);
+  FileState record_read(const FileState& file, const Access& access, InputUse use = InputUse::read);
   /// As record_read(), but for a file that the program changes, whose content may differ between machines.
   FileState require_content(FileState file, const Access& access);
 

@@ -79,9 +79,12 @@ void InputRecords::record_lookup(const FileState& file, std::uint64_t position) 
   add_own_record(file.first_path, record);
 }
 
-void InputRecords::record_read(const FileState& file, std::uint64_t position, bool is_declared) {
-  if (file.first_path == executable_path_ && !is_declared) return;
-  InputRecord record = own_records_[file.first_path];
+void InputRecords::record_read(const FileState& file, std::uint64_t position, InputUse use) {
+  if (file.first_path == executable_path_ && use == InputUse::execution) return;
+  const bool is_declared = use == InputUse::declaration;
+  InputRecord& previous = own_records_[file.first_path];
+  previous.is_only_executed = use == InputUse::execution && (previous.is_only_executed || !previous.is_read());
+  InputRecord record = previous;
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
     if (has_other_machines_ && file.size > max_small_file_bytes && is_on_local_file_system(file.location))
@@ -134,7 +137,7 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
 
 void InputRecords::exclude_executable(const std::string& path) {
   executable_path_ = path;
-  if (own_records_.contains(path) && !own_records_.at(path).is_declared) {
+  if (own_records_.contains(path) && (!own_records_.at(path).is_read() || own_records_.at(path).is_only_executed)) {
     unsent_paths_.erase(path);
     own_records_.erase(path);
   }

@@ -10,6 +10,8 @@
 
 namespace reprise::files {
 
+enum class InputUse { read, execution, declaration };
+
 /// What the run has seen of a file that it has not produced. Each position is the first of its kind, or max_position.
 struct InputRecord {
   std::uint64_t absent_position = max_position;
@@ -18,6 +20,7 @@ struct InputRecord {
   Fingerprint fingerprint{};  ///< Only its token is set unless the file was read.
   bool has_appeared = false;  ///< One process has seen it absent, and later present.
   bool is_declared = false;
+  bool is_only_executed = false;  ///< Every use of its content is an InputUse::execution. Not encoded.
 
   [[nodiscard]] bool is_absent() const { return absent_position != max_position; }
   [[nodiscard]] bool is_present() const { return present_position != max_position; }
@@ -80,12 +83,13 @@ class InputRecords {
                InputLog::Options log_options = {});
 
   void record_lookup(const FileState& file, std::uint64_t position);
-  void record_read(const FileState& file, std::uint64_t position, bool is_declared);
+  void record_read(const FileState& file, std::uint64_t position, InputUse use);
   /// Follows record_read(). Repeats that record for FileState::linked_path, which the user may point at another file.
   void record_link(const FileState& file, std::uint64_t position);
   /// A later expect_records() of a resume drops the record of `path`, unless that is a declared input.
   void accept_change(const std::string& path) { accepted_paths_.insert(path); }
-  /// The executable of the runtime's process is no input, because ProgramIdentity compares and pins it.
+  /// Starting the runtime's executable does not make it an input, because ProgramIdentity compares and pins it.
+  /// Reading it does, since a read gets the original.
   void exclude_executable(const std::string& path);
   /// A task changes or removes `path`.
   void record_task_change(const std::string& path);

@@ -1,0 +1,13 @@
+# A resume accepted the rebuilt interpreter of a script
+
+Case: defaults-script-interpreter-not-compared. Found by a model tester of the part `defaults`.
+
+**Symptom.** An extended run mixed the results of two versions of the program in a `#!` line, with status 0.
+
+**Cause.** The kernel opens the interpreter itself, so only the script became an input.
+
+**Fix.** Each `exec` reads that line and reports the interpreter as executed, and in turn the interpreter of that.
+
+**Not covered.** The command of `reprise run` itself, unless it is the runtime's executable: the agent starts it without the preloaded library.
+
+**Cost.** Four system calls for each `exec`.
