@@ -13,6 +13,6 @@ The backup lacks the data, so a refusal is the only right result.
 **Rejected.** Checking in the file server: by then the nodes have created or removed hidden directories there. A record for each output: a symbolic link with a path
 takes a disk block. An extended attribute on the directory: `rsync -a` and `tar` drop it.
 
-**Open.** Not noticed: under `reprise node`; after a restore without times; a directory that the backup lacks, or that lacks its first output; an older version of an output that is never read.
+**Later.** A [log of publications](bug-exits-backup-advice-omits-outputs.md) has replaced these records. That entry lists what stays unnoticed.
 
 **Cost.** One symbolic link is replaced for each created output, and each directory keeps two.

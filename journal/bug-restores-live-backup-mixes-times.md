@@ -13,8 +13,8 @@ The run stops and names the file, since the backup does not hold the right versi
 
 **Rejected.** Comparing all outputs at the resume, which would read terabytes. Hashes in the checkpoint, which would grow with each path.
 
-**Open.** An output that is never read again stays as the backup has it, like one that the user has edited. For a missing one, see
-bug-restores-live-backup-lacks-outputs.md. Not compared either: a renamed output, a file that is opened for reading and writing, the location `local`, and
+**Open.** An output that is never read again is checked only by [the time of its directory](bug-exits-backup-advice-omits-outputs.md).
+Not compared by content either: a renamed output, a file that is opened for reading and writing, the location `local`, and
 on several machines an output outside the working directory.
 
 **Cost.** Each output is read once more, by its writer or after a delivery by rank 0. Each output path takes one symbolic link in `file-versions/`. One member in the reports between nodes.

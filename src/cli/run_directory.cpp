@@ -14,7 +14,7 @@
 #include "cli/remote_protocol.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/child_process.hpp"
-#include "files/server/output_creations.hpp"
+#include "files/server/publication_log.hpp"
 #include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
@@ -101,13 +101,14 @@ void check_shared_checkpoints(const RunOptions& options) {
     throw std::invalid_argument("cannot resume: " + options.checkpoint_directory + " holds no acknowledged checkpoint");
 }
 
-/// Throws if the outputs are a copy from before the checkpoint that `options` select. `states` are the nodes'.
-void check_output_directories(const RunOptions& options, std::vector<storage::StoredState> states) {
+/// Throws if the outputs are a copy from before the checkpoint that `options` select. `ids` are local nodes.
+void check_output_directories(const RunOptions& options, const std::vector<NodeId>& ids) {
   if (options.is_changed_program_accepted) return;
   const Path working_directory = fs::current_path();
   const Path directory = options.checkpoint_directory.empty() ? options.run_directory : options.checkpoint_directory;
   std::optional<std::string> path;
   try {
+    auto states = storage::read_stored_states(get_system_disk(), options.run_directory, ids);
     if (!options.checkpoint_directory.empty())
       states.push_back(storage::read_shared_state(get_system_disk(), directory));
     const storage::StoredState state = storage::select_stored_state(states);
@@ -122,10 +123,8 @@ void check_output_directories(const RunOptions& options, std::vector<storage::St
   if (!path) return;
   throw std::invalid_argument(
       fmt::format("cannot resume: the checkpoint includes the output {}, but its directory is a copy from before that "
-                  "was written, as "
-                  "in a backup of a running case. Restore the later outputs, pass --resume-from with an earlier "
-                  "checkpoint, or pass "
-                  "--accept-changed-program to continue without them",
+                  "was written, as in a backup of a running case. Restore the later outputs, pass --resume-from with "
+                  "an earlier checkpoint, or pass --accept-changed-program to continue without them",
                   *path));
 }
 
@@ -298,9 +297,10 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   if (options.is_resume && !options.checkpoint_directory.empty() && has_other_run(options, ids)) {
     for (const char* name : {"status.json", "printed-lines"}) remove(run_directory / name);
   }
-  // Throws if the record may be unreadable.
-  if (options.is_resume)
-    check_output_directories(options, storage::read_stored_states(get_system_disk(), run_directory, ids));
+  if (options.is_resume) {
+    storage::read_stored_states(get_system_disk(), run_directory, ids);  // Throws if the record may be unreadable.
+    check_output_directories(options, ids);
+  }
   separate_hard_links(run_directory);
   for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {
     const Path directory = get_node_directory(run_directory, id);
@@ -319,6 +319,7 @@ std::vector<Descriptor> prepare_node_directory(const RunOptions& options, NodeId
   // Two runs in one shared directory would delete each other's checkpoints.
   if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory, id));
   if (!options.is_overwrite && !options.checkpoint_directory.empty()) has_other_run(options, {id});
+  if (options.is_resume) check_output_directories(options, {id});
   separate_hard_links(directory);
   return locks;
 }

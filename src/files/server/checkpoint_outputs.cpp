@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "files/server/output_creations.hpp"
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 
@@ -236,10 +235,8 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   });
   view_.created_outputs.add_output(path, staging_path, position + 1);
   published_outputs_.add_output(path, publication);
-  if (!publication.is_delivered && !view_.options.are_outputs_local && !read_attributes(path).exists()) {
-    record_output_creation(view_.journal, view_.options.working_directory, path, staging_path,
-                           {position, view_.role.epoch}, std::max(begun_position_, view_.role.start_position));
-  }
+  if (!publication.is_delivered && !view_.options.are_outputs_local)
+    publication_log_.add_output(path, staging_path, {position, view_.role.epoch});
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 

@@ -5,6 +5,7 @@
 #include "files/output_change.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
+#include "files/server/publication_log.hpp"
 #include "files/server/published_outputs.hpp"
 
 namespace reprise::files {
@@ -72,6 +73,7 @@ class CheckpointOutputs {
   FileView& view_;
   RealFiles& real_files_;
   PublishedOutputs published_outputs_{view_};
+  PublicationLog publication_log_{view_.journal, view_.options.working_directory, [this] { return list_checkpoints(); }};
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
   std::set<CheckpointKey> checkpoints_ahead_;

@@ -3,7 +3,7 @@
 //   file (period of out/step-N.txt); latest (period of out/latest.txt); store (period of out/state.zarr);
 //   read (period at which `main` prints out/latest.txt); log (period of rows in log.txt);
 //   counter (period at which `main` increments counter.txt); chdir (1: work in the subdirectory `member`);
-//   parent (1: all files are in the parent directory);
+//   parent (1: all files are in the parent directory); directory (period of out/step-N/tile.txt);
 //   load (period of loading out/state.zarr); remove (period of removing the file of three steps earlier).
 // After the step in the environment variable PAUSE_STEP, it waits for a signal.
 #include <sys/stat.h>
@@ -59,6 +59,8 @@ int main(int argument_count, char** arguments) {
     if (is_due("file"))
       runtime.launch<write_tile>(state[tiles[step % tile_count]], step,
                                  prefix + "out/step-" + std::to_string(step) + ".txt");
+    if (is_due("directory"))
+      runtime.launch<write_tile>(state[tiles[0]], step, prefix + "out/step-" + std::to_string(step) + "/tile.txt");
     if (is_due("latest")) runtime.launch<write_tile>(state[tiles[step % tile_count]], step, prefix + "out/latest.txt");
     if (is_due("store")) runtime.save_fields(prefix + "out/state.zarr", {{"state", state}}, {{"step", step}});
     if (is_due("load")) runtime.load_fields(prefix + "out/state.zarr", {{"state", state}});

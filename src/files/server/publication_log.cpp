@@ -1,0 +1,167 @@
+#include "files/server/publication_log.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// In the journal's directory. Each record is a Header and its path.
+constexpr const char* log_name = "publications";
+/// The log is compacted when it exceeds twice its previous compacted size by this many bytes.
+constexpr std::uint64_t max_excess_bytes = 16384;
+/// Some archives and file systems round a time down to an even count of seconds.
+constexpr std::int64_t coarse_time_error = 2 * nanoseconds_per_second;
+/// Others keep 10 ms, and the clocks of two servers of a file system may differ.
+constexpr std::int64_t fine_time_error = nanoseconds_per_second / 50;
+
+struct Header {
+  CheckpointKey task;
+  std::int64_t time = 0;               ///< By the clock of the file system, and before the path has got this version.
+  std::int64_t modification_time = 0;  ///< Of the version. It is 0 for a directory above an output.
+  std::uint64_t path_size = 0;
+};
+
+struct Record {
+  Header header;
+  std::string_view path;  ///< From shorten_path().
+
+  [[nodiscard]] bool precedes(CheckpointKey checkpoint) const {
+    return header.task.position < checkpoint.position && header.task.epoch <= checkpoint.epoch;
+  }
+};
+
+std::string encode_record(Record record) {
+  record.header.path_size = record.path.size();
+  return std::string(reinterpret_cast<const char*>(&record.header), sizeof(Header)).append(record.path);
+}
+
+/// Returns the complete records by path, and those of one path in the order of `bytes`, into which they point.
+std::vector<Record> decode_records(std::string_view bytes) {
+  std::vector<Record> records;
+  for (Header header; bytes.size() > sizeof header; bytes.remove_prefix(header.path_size)) {
+    std::memcpy(&header, bytes.data(), sizeof header);
+    bytes.remove_prefix(sizeof header);
+    const std::string_view path = bytes.substr(0, header.path_size);
+    if (path.empty() || path.size() != header.path_size || path.find('\0') != std::string_view::npos) break;
+    records.push_back({header, path});
+  }
+  std::ranges::stable_sort(records, {}, &Record::path);
+  return records;
+}
+
+void for_each_path(std::string_view bytes, const std::function<void(std::span<const Record>)>& visit) {
+  const std::vector<Record> records = decode_records(bytes);
+  for (auto begin = records.begin(), end = begin; begin != records.end(); begin = end) {
+    while (end != records.end() && end->path == begin->path) ++end;
+    visit({begin, end});
+  }
+}
+
+/// Returns the last of the `records` of one path that precedes `checkpoint`, or null.
+const Record* find_version(std::span<const Record> records, CheckpointKey checkpoint) {
+  const auto record =
+      std::find_if(records.rbegin(), records.rend(), [&](const Record& other) { return other.precedes(checkpoint); });
+  return record == records.rend() ? nullptr : &*record;
+}
+
+std::string compact_records(std::string_view bytes, std::span<const CheckpointKey> checkpoints) {
+  std::string result;
+  for_each_path(bytes, [&](std::span<const Record> records) {
+    std::set<const Record*> kept_records{&records.front(), &records.back()};
+    for (const CheckpointKey checkpoint : checkpoints) {
+      if (kept_records.size() == records.size()) break;
+      if (const Record* record = find_version(records, checkpoint)) kept_records.insert(record);
+    }
+    for (const Record* record : kept_records) result += encode_record(*record);
+  });
+  return result;
+}
+
+/// Whether the modification time `copied_time`, which a backup may have rounded, is certainly before `time`.
+bool is_earlier(std::int64_t copied_time, std::int64_t time) {
+  return copied_time + (copied_time % nanoseconds_per_second == 0 ? coarse_time_error : fine_time_error) < time;
+}
+
+/// Not every file system has one.
+std::optional<std::int64_t> read_birth_time(const std::string& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return std::nullopt;
+  return status.stx_btime.tv_sec * nanoseconds_per_second + status.stx_btime.tv_nsec;
+}
+
+/// What the entries of a directory tell about its modification time.
+struct DirectoryEvidence {
+  std::optional<std::int64_t> time;
+  std::optional<std::string> omitted_path;
+  bool has_earlier_entry = false;  ///< Otherwise it may be an unrelated directory with the same path.
+  bool has_later_entry = false;    ///< Then a program such as `cp -a` has set the time.
+};
+
+}  // namespace
+
+void PublicationLog::add_output(const std::string& path, const std::string& staging_path, CheckpointKey task) {
+  std::string bytes = encode_record({{task, read_change_time(staging_path), read_modification_time(staging_path)},
+                                     shorten_path(path, working_directory_)});
+  for (std::string directory = get_parent_path(path);
+       !directory.empty() && !is_within(previous_path_, directory) && !is_within(working_directory_, directory);
+       directory = get_parent_path(directory)) {
+    // A restored directory is younger than the modification time of its parent.
+    const std::optional<std::int64_t> time = read_birth_time(directory);
+    if (time && *time <= read_directory_time(get_parent_path(directory)))
+      bytes += encode_record({{task, *time}, shorten_path(directory, working_directory_)});
+  }
+  previous_path_ = path;
+  append_records(bytes);
+}
+
+void PublicationLog::append_records(const std::string& bytes) {
+  const Path path = journal_.get_output_directory().parent_path() / log_name;
+  const Descriptor file = open_path(path, O_RDWR | O_APPEND | O_CREAT, 0600);
+  // `cp -al` may have linked the file.
+  if (const FileAttributes attributes = read_attributes(file); attributes.size == expected_size_ &&
+                                                               attributes.link_count == 1 &&
+                                                               attributes.size < 2 * compacted_size_ + max_excess_bytes) {
+    expected_size_ += bytes.size();
+    check_system_call(write(file.get(), bytes.data(), bytes.size()), "write");
+    return;
+  }
+  const std::string records = compact_records(read_bytes(file), list_checkpoints_()) + bytes;
+  write_file_atomically(get_system_disk(), path, records, OpenMode::replace_private);
+  expected_size_ = compacted_size_ = records.size();
+}
+
+std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
+                                               CheckpointKey checkpoint) {
+  const Path log_path = journal.find_output_directory().parent_path() / log_name;
+  if (!exists(log_path)) return std::nullopt;
+  std::map<std::string, DirectoryEvidence> directories;
+  for_each_path(read_file(get_system_disk(), log_path), [&](std::span<const Record> records) {
+    const std::string path = expand_path(std::string(records[0].path), working_directory);
+    const auto [entry, is_new] = directories.try_emplace(get_parent_path(path));
+    DirectoryEvidence& directory = entry->second;
+    if (is_new) directory.time = read_directory_time(entry->first);
+    if (!directory.time) return;
+    bool& has_entry =
+        is_earlier(*directory.time, records[0].header.time) ? directory.has_later_entry : directory.has_earlier_entry;
+    has_entry = has_entry || read_attributes(path).exists();
+    const Record* version = find_version(records, checkpoint);
+    if (version != nullptr && !directory.omitted_path && is_earlier(*directory.time, version->header.time) &&
+        (!read_attributes(path).exists() || is_earlier(read_modification_time(path), version->header.modification_time)))
+      directory.omitted_path = version->path;
+  });
+  for (const auto& [path, directory] : directories) {
+    if (directory.omitted_path && directory.has_earlier_entry && !directory.has_later_entry)
+      return directory.omitted_path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,43 @@
+// Tells a directory that a backup has copied too early from one whose outputs the user has removed: a removal sets the
+// modification time of the directory, so only such a copy is older than an output that it lacks.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "files/server/version_journal.hpp"
+
+namespace reprise::files {
+
+/// For rank 0. Records in the journal when outputs and their directories have appeared.
+class PublicationLog {
+ public:
+  using ListCheckpoints = std::function<std::vector<CheckpointKey>()>;
+
+  /// The log keeps the first and the last record of each path, and the last one before each of `list_checkpoints()`.
+  PublicationLog(VersionJournal& journal, std::string working_directory, ListCheckpoints list_checkpoints)
+      : journal_(journal),
+        working_directory_(std::move(working_directory)),
+        list_checkpoints_(std::move(list_checkpoints)) {}
+
+  /// The output at `staging_path`, of the task at `task.position`, is about to get `path`. Throws std::system_error.
+  void add_output(const std::string& path, const std::string& staging_path, CheckpointKey task);
+
+ private:
+  void append_records(const std::string& bytes);
+
+  VersionJournal& journal_;
+  const std::string working_directory_;
+  const ListCheckpoints list_checkpoints_;
+  std::string previous_path_;  ///< The directories above it have records.
+  /// Of the file. Another size shows that a write was torn, or that another process has had rank 0.
+  std::uint64_t expected_size_ = 0;
+  std::uint64_t compacted_size_ = 0;
+};
+
+/// Returns an output of `checkpoint`, or a directory with one, that is missing or has an earlier version because the
+/// directory above it is a copy from before its publication.
+std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
+                                               CheckpointKey checkpoint);
+
+}  // namespace reprise::files
