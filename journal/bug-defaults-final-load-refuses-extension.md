@@ -1,9 +1,13 @@
-# A run that loads a store after its last step cannot be extended
+# A run that loads a store after its last step could not be extended
 
-- Case: defaults-final-load-refuses-extension, which is expected to stop. It does so on 3920f81 too
-- Finder: a model tester of the part `defaults`
-- Cause: `load_fields` requests a checkpoint, which displaces the one that the program has requested after its last step. The longer run
-  matches neither that one nor `final`.
-- Fix: None was attempted. Retention would have to tell this checkpoint from the program's own, but the kind `requested` also decides
-  how a resume matches it. That needs a new kind in the commit record.
-- Workaround: Name the checkpoint after the last step.
+Case: defaults-final-load-refuses-extension. Found by a model tester of the part `defaults`. It stops on 0.4.0 too.
+
+**Symptom.** `--resume` with more steps matched no checkpoint, although the program had requested one directly after its last step.
+
+**Cause.** `load_fields` requests a checkpoint, which displaced the program's.
+
+**Fix.** The commit record marks such a checkpoint. Like an automatic one, it keeps the checkpoints that a longer run may need, and it replaces none of them.
+
+**Rejected.** A new kind: the kind `requested` also decides how a resume and a standby match the checkpoint.
+
+**Cost.** One optional member in the commit record. A run that loads stores keeps up to two more checkpoints.

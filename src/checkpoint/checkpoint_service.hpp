@@ -45,6 +45,7 @@ struct CheckpointId {
   std::string name{};  ///< Empty unless the program has named it.
   /// That first saved it, which tells the branches of a run apart. The writer sets it; it is 0 before version 0.5.
   std::uint64_t origin_epoch = 0;
+  bool is_after_load = false;  ///< load_fields() has requested it, and not the program.
 };
 
 struct ResumePoint {

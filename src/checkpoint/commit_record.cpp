@@ -10,7 +10,8 @@
 
 namespace reprise {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckpointId, position, task_count, kind, name, origin_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckpointId, position, task_count, kind, name, origin_epoch,
+                                                is_after_load)
 
 namespace {
 
@@ -81,6 +82,7 @@ std::string encode_commit_record(const CommitRecord& record) {
                            {"kind", record.id.kind},
                            {"name", record.id.name},
                            {"origin_epoch", record.id.origin_epoch},
+                           {"is_after_load", record.id.is_after_load},
                            {"retained", record.retained},
                            {"selected_index", record.selected_index},
                            {"manifest_location", record.manifest_location}};

@@ -11,8 +11,8 @@ namespace {
 
 constexpr std::uint64_t max_trailing_task_count = 100'000;
 
-bool is_requested(CheckpointKind kind) {
-  return kind == CheckpointKind::requested || kind == CheckpointKind::before_request;
+bool is_requested_by_program(const CheckpointId& id) {
+  return (id.kind == CheckpointKind::requested || id.kind == CheckpointKind::before_request) && !id.is_after_load;
 }
 
 template <class Packs>
@@ -54,18 +54,23 @@ void Retention::set_resumed_checkpoint(const CommitRecord& record, const Manifes
 }
 
 // An automatic checkpoint may lie among the reads and outputs after the last step. Reads add nothing to the task count,
-// and outputs little.
+// and outputs little. So may any number of loads, whose checkpoints therefore replace no fallback.
 std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   std::set<std::size_t> indices;
-  if (!has_final_checkpoint_ || is_requested(id.kind)) return indices;
+  if (!has_final_checkpoint_ || is_requested_by_program(id)) return indices;
   std::size_t missing_count = is_final(id.kind) ? 2 : 1;
+  bool has_load = false;
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     const CheckpointId& other = entries_[index].id;
     if (other.position > id.position) continue;
     const bool is_near = id.task_count - other.task_count <= std::min(id.task_count / 100, max_trailing_task_count);
-    if (is_requested(other.kind) && (is_near || missing_count != 0)) {
+    if (is_requested_by_program(other) && (is_near || missing_count != 0)) {
       indices.insert(index);
       break;
+    }
+    if (other.is_after_load) {
+      if ((is_near || missing_count != 0) && !std::exchange(has_load, true)) indices.insert(index);
+      continue;
     }
     if (other.task_count == id.task_count || missing_count == 0) continue;
     indices.insert(index);

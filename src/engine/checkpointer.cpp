@@ -53,11 +53,11 @@ bool Checkpointer::start_proposed_checkpoint(StreamBarrier& barrier) {
   return !should_stop_;
 }
 
-void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name) {
+void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name, bool is_after_load) {
   if (service_ == nullptr) return acknowledgement.set_ready();
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   acknowledgement_.emplace(acknowledgement);
-  start_checkpoint(resumer_.create_metadata(), CheckpointKind::requested, name);
+  start_checkpoint(resumer_.create_metadata(), CheckpointKind::requested, name, is_after_load);
 }
 
 void Checkpointer::wait_until_idle() {
@@ -99,12 +99,13 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
     std::fputs("reprise: the run has no final checkpoint, because too few disks could store it\n", stderr);
 }
 
-void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name) {
+void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name,
+                                    bool is_after_load) {
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
   const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
-  service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name)});
+  service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
   engine_.release_snapshots();
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};

@@ -25,7 +25,7 @@ class Checkpointer {
     return false;
   }
   /// Starts a checkpoint here. `acknowledgement` becomes ready when it is acknowledged.
-  void request_checkpoint(FutureState& acknowledgement, std::string_view name);
+  void request_checkpoint(FutureState& acknowledgement, std::string_view name, bool is_after_load);
   /// Blocks until all nodes have finished their tasks, and saves the final checkpoint. `metadata` is that before
   /// Call::finish.
   void finish_run(CheckpointMetadata metadata);
@@ -36,7 +36,8 @@ class Checkpointer {
  private:
   void propose_checkpoint();
   bool start_proposed_checkpoint(StreamBarrier& barrier);
-  void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {});
+  void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {},
+                        bool is_after_load = false);
   /// Blocks until no collective is open and no checkpoint is pending.
   void wait_until_idle();
 

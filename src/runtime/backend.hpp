@@ -37,7 +37,7 @@ class Backend {
   /// `futures` is one list, or any number of plain futures.
   virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                         std::span<detail::FutureHeader* const> futures) = 0;
-  virtual DynamicFuture request_checkpoint(std::string_view name) = 0;
+  virtual DynamicFuture request_checkpoint(std::string_view name, bool is_after_load) = 0;
   /// Blocks until the checkpoint in progress is acknowledged. Is not part of the stream.
   virtual void wait_for_checkpoint() {}
   /// Blocks until the files of all earlier tasks are published.

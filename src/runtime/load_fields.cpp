@@ -378,7 +378,7 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
   }
   for (ArrayLoad& load : loads) load.finish_load();
   loads.clear();
-  request_checkpoint(site);
+  frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}, true); });
   frontend_->has_loaded_store = true;
   return store.attributes;
 }

@@ -141,7 +141,7 @@ class ParallelBackend final : public Backend {
     return result;
   }
 
-  DynamicFuture request_checkpoint(std::string_view name) override {
+  DynamicFuture request_checkpoint(std::string_view name, bool is_after_load) override {
     const auto released_futures = stream_.hold_released_futures();
     const std::uint64_t previous_digest = stream_.state.argument_digest;
     begin_call(Call::checkpoint);
@@ -149,7 +149,7 @@ class ParallelBackend final : public Backend {
     DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
     get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
     lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
-      epoch.get_checkpointer().request_checkpoint(get_state(result.get_header()), name);
+      epoch.get_checkpointer().request_checkpoint(get_state(result.get_header()), name, is_after_load);
     });
     lifecycle_.pass_boundary();
     return result;

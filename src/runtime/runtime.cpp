@@ -215,7 +215,7 @@ DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
 
 Future<std::uint64_t> Runtime::request_checkpoint(CallSite /*site*/) {
   return Future<std::uint64_t>(
-      frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}); }));
+      frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}, false); }));
 }
 
 Future<std::uint64_t> Runtime::request_checkpoint(std::string_view name, CallSite site) {
@@ -232,7 +232,7 @@ Future<std::uint64_t> Runtime::request_checkpoint(std::string_view name, CallSit
                 fmt::format("the name \"{}\" is reserved for checkpoints without a name", name));
   }
   return Future<std::uint64_t>(
-      frontend_->call_backend([&](Backend& backend) { return backend.request_checkpoint(name); }));
+      frontend_->call_backend([&](Backend& backend) { return backend.request_checkpoint(name, false); }));
 }
 
 bool Runtime::exchange_loop_state(detail::LoopState& state) {

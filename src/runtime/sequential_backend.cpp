@@ -120,7 +120,7 @@ class SequentialBackend final : public Backend {
     return result;
   }
 
-  DynamicFuture request_checkpoint(std::string_view name) override {
+  DynamicFuture request_checkpoint(std::string_view name, bool is_after_load) override {
     const auto released_futures = stream_.hold_released_futures();
     const std::uint64_t previous_digest = stream_.state.argument_digest;
     stream_.add_call(Call::checkpoint, 0);
@@ -130,7 +130,7 @@ class SequentialBackend final : public Backend {
     if (is_fast_forwarding()) {
       restore_if_reached();
     } else if (stream_.context.checkpoints) {
-      save_checkpoint(CheckpointKind::requested, name);
+      save_checkpoint(CheckpointKind::requested, name, is_after_load);
     }
     return result;
   }
@@ -231,12 +231,12 @@ class SequentialBackend final : public Backend {
     if (request == CheckpointService::Request::checkpoint_and_stop) stream_.context.supervisor->stop_run();
   }
 
-  void save_checkpoint(CheckpointKind kind, std::string_view name = {}) {
+  void save_checkpoint(CheckpointKind kind, std::string_view name = {}, bool is_after_load = false) {
     wait_for_checkpoint();
     stream_.pause_program_timer();
     CheckpointService& service = *stream_.context.checkpoints;
     const std::uint64_t position = stream_.position + (kind == CheckpointKind::after_finish ? 1 : 0);
-    service.begin_checkpoint({position, stream_.report.task_position, kind, std::string(name)});
+    service.begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
     resumer_.for_each_local_tile(
         [&](TileKey key, std::span<std::byte> memory) { service.save_tile(key, view_elements(memory)); });
     CheckpointMetadata metadata = resumer_.create_metadata();

@@ -126,9 +126,9 @@ void PublicationLog::append_records(const std::string& bytes) {
   const Path path = journal_.get_output_directory().parent_path() / log_name;
   const Descriptor file = open_path(path, O_RDWR | O_APPEND | O_CREAT, 0600);
   // `cp -al` may have linked the file.
-  if (const FileAttributes attributes = read_attributes(file); attributes.size == expected_size_ &&
-                                                               attributes.link_count == 1 &&
-                                                               attributes.size < 2 * compacted_size_ + max_excess_bytes) {
+  if (const FileAttributes attributes = read_attributes(file);
+      attributes.size == expected_size_ && attributes.link_count == 1 &&
+      attributes.size < 2 * compacted_size_ + max_excess_bytes) {
     expected_size_ += bytes.size();
     check_system_call(write(file.get(), bytes.data(), bytes.size()), "write");
     return;
@@ -154,7 +154,8 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
     has_entry = has_entry || read_attributes(path).exists();
     const Record* version = find_version(records, checkpoint);
     if (version != nullptr && !directory.omitted_path && is_earlier(*directory.time, version->header.time) &&
-        (!read_attributes(path).exists() || is_earlier(read_modification_time(path), version->header.modification_time)))
+        (!read_attributes(path).exists() ||
+         is_earlier(read_modification_time(path), version->header.modification_time)))
       directory.omitted_path = version->path;
   });
   for (const auto& [path, directory] : directories) {
