@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -70,6 +72,11 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
     const std::size_t separator = variable.find('=');
     setenv(variable.substr(0, separator).c_str(), variable.substr(separator + 1).c_str(), 1);
   }
+  umask(request.umask);
+  rlimit stack_limit{};
+  getrlimit(RLIMIT_STACK, &stack_limit);
+  stack_limit.rlim_cur = std::clamp<rlim_t>(request.stack_limit, stack_limit.rlim_cur, stack_limit.rlim_max);
+  setrlimit(RLIMIT_STACK, &stack_limit);
   check_system_call(chdir(request.working_directory.c_str()), "cannot enter the working directory",
                     request.working_directory);
   RunOptions options;

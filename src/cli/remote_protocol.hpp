@@ -39,10 +39,12 @@ struct SetupRequest {
   bool is_overwrite = false;
   bool is_restart = false;
   std::string job_id;  ///< Set if the launcher needs the JobProgress of the host.
+  std::uint32_t umask = 0;
+  std::uint64_t stack_limit = 0;  ///< The launcher's soft RLIMIT_STACK. A host keeps a higher one.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, interface,
                                    run_directory, checkpoint_directory, command, metadata_store_endpoints, index,
-                                   node_count, port, is_resume, is_overwrite, is_restart, job_id)
+                                   node_count, port, is_resume, is_overwrite, is_restart, job_id, umask, stack_limit)
 
 struct SetupReply {
   std::string error;  ///< Empty on success.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <regex>
@@ -14,6 +15,7 @@
 #include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/slurm.hpp"
+#include "files/process_status.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -83,6 +85,10 @@ int run_remote_nodes(RemotePlan plan) {
   request.run_directory = fs::absolute(options.run_directory);
   request.checkpoint_directory = options.checkpoint_directory;
   request.command = options.command;
+  request.umask = files::read_umask(getpid());
+  rlimit stack_limit{};
+  getrlimit(RLIMIT_STACK, &stack_limit);
+  request.stack_limit = stack_limit.rlim_cur;
   request.metadata_store_endpoints = options.metadata_store_endpoints;
   request.node_count = plan.nodes.size();
   request.is_resume = options.is_resume;

@@ -98,8 +98,9 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
   return array;
 }
 
-void write_store(const std::string& path, const Store& store,
+void write_store(std::string path, const Store& store,
                  const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements) {
+  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
   const auto outputs = create_local_output_service();
   for (const auto& [name, text] : format_metadata(store)) outputs->stage_directory_part(0, path, {1, {{name, text}}});
   for (std::size_t array_index = 0; array_index < store.arrays.size(); ++array_index) {

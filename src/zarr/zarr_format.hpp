@@ -70,7 +70,7 @@ MetadataFiles read_metadata(const Path& path);
 Store parse_metadata(const MetadataFiles& files);
 
 /// Writes a whole store from this process, atomically. `read_elements` returns the bytes of a range of an array.
-void write_store(const std::string& path, const Store& store,
+void write_store(std::string path, const Store& store,
                  const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements);
 
 }  // namespace reprise::zarr
