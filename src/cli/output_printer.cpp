@@ -118,7 +118,7 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
       if (!printed_lines_.is_repeat(output.first_index + end, lines[end])) text += lines[end];
     }
     const auto save_line_count = [&](std::string_view next_text, std::uint64_t next_line_count) {
-      PrintRecord record{printed_lines_.get_line_count(), branch_};
+      PrintRecord record{printed_lines_.get_line_count(), branch_, printed_lines_.get_last_lines(false)};
       if (!output_path_.empty())
         record.pending_write =
             describe_write(STDOUT_FILENO, output_path_, next_text, std::max(record.line_count, next_line_count));

@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <cstring>
 #include <fstream>
 #include <iomanip>
 #include <iterator>
@@ -17,6 +17,29 @@
 
 namespace reprise::cli {
 namespace {
+
+constexpr std::string_view hashes_marker{"\0hashes", 7};
+
+/// Returns a checksum, the count and the hashes as 64-bit words, since each batch of lines rewrites the record.
+std::string encode_hashes(const cluster::LineHashes& lines) {
+  std::vector<std::uint64_t> words{0, lines.hashes.size()};
+  words.insert(words.end(), lines.hashes.begin(), lines.hashes.end());
+  words[0] = XXH3_64bits(&words[1], (words.size() - 1) * sizeof words[0]) + lines.first_index;
+  return {reinterpret_cast<const char*>(words.data()), words.size() * sizeof words[0]};
+}
+
+/// Returns no hashes if a kill or a power loss has torn the record `text`.
+std::deque<std::uint64_t> decode_hashes(std::string_view text, std::uint64_t first_index) {
+  const std::size_t offset = text.find(hashes_marker);
+  if (offset == std::string_view::npos) return {};
+  text.remove_prefix(offset + hashes_marker.size());
+  std::vector<std::uint64_t> words(text.size() / sizeof(std::uint64_t));
+  if (words.size() < 2) return {};
+  std::memcpy(words.data(), text.data(), words.size() * sizeof words[0]);
+  words.resize(2 + std::min<std::uint64_t>(words[1], words.size() - 2));
+  const cluster::LineHashes lines{first_index, {words.begin() + 2, words.end()}};
+  return text.starts_with(encode_hashes(lines)) ? lines.hashes : std::deque<std::uint64_t>();
+}
 
 bool is_written(const PendingWrite& write) {
   std::error_code error;
@@ -45,11 +68,12 @@ PendingWrite describe_write(int descriptor, const std::string& path, std::string
   return {path, status.st_ino, offset, text.size(), XXH3_64bits(text.data(), text.size()), line_count};
 }
 
-// Each "end" hides the remainder of a longer record. Reprise 0.4 wrote nothing after the first.
+// Each "end" hides the remainder of a longer record. Reprise 0.4 wrote the hashes before the first, and nothing after
+// it.
 std::string format_print_record(const PrintRecord& record) {
   std::ostringstream text;
-  text << fmt::format("{:20}\n{} {} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index,
-                      fmt::join(record.last_lines.hashes, " "), record.branch, record.last_lines.command_hash);
+  text << fmt::format("{:20}\n{} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index, record.branch,
+                      record.last_lines.command_hash);
   if (const auto& hashes = record.last_lines.logged_hashes; !hashes.empty())
     text << fmt::format("log {}\n", fmt::join(hashes, " "));
   if (!record.run_id.empty()) text << "run " << record.run_id << '\n';
@@ -58,7 +82,7 @@ std::string format_print_record(const PrintRecord& record) {
                         write->line_count)
          << std::quoted(write->path) << '\n';
   }
-  text << "end\n";
+  text << "end\n" << hashes_marker << encode_hashes(record.last_lines);
   return text.str();
 }
 
@@ -79,6 +103,7 @@ PrintRecord read_print_record(const Path& path) {
     file >> keyword;
   }
   if (keyword == "run") file >> record.run_id >> keyword;
+  record.last_lines.hashes = decode_hashes(read_file(get_system_disk(), path), record.last_lines.first_index);
   PendingWrite write;
   file >> write.inode >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
   if (!file || keyword != "write") return record;
