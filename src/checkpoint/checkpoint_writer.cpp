@@ -174,6 +174,7 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
     return false;
   }
 
+  store_.check_shared_packs(report.packs, id_.position);
   PackWriter segment_writer(replicator_, id_.position);
   manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
   insert_packs(inherited_packs_, segment_writer.finish_packs());

@@ -7,6 +7,7 @@
 
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/replica_placement.hpp"
+#include "reprise/error.hpp"
 
 namespace reprise::storage {
 namespace {
@@ -304,6 +305,23 @@ const Path& ReplicatedStore::get_own_directory() {
     if (reply.is_success) own_directory_ = reply.data;
   }
   return own_directory_;
+}
+
+void ReplicatedStore::check_shared_packs(std::span<const Pack> packs, std::uint64_t position) {
+  if (!options_.is_directory_shared) return;
+  std::set<NodeId> checked_nodes{get_self().id};
+  for (const Pack& pack : packs) {
+    if (pack.id.epoch != options_.epoch || pack.position != position || pack.holders.empty() ||
+        !checked_nodes.insert(pack.holders.front()).second)
+      continue;
+    const Path& directory = get_own_directory();
+    if (directory.empty() || platform_.get_disk().exists(directory / format_file_name(pack))) continue;
+    check_epoch();  // A later epoch may have removed the pack.
+    throw Error(
+        fmt::format("node {} has written a checkpoint file to {}, but node {} does not see it; "
+                    "--checkpoint-directory must be on a file system that every node has mounted",
+                    pack.holders.front(), directory.string(), get_self().id));
+  }
 }
 
 std::optional<std::string> ReplicatedStore::read_own_copy(const Pack& pack, std::span<const Block> blocks) {

@@ -29,6 +29,8 @@ class ReplicatedStore {
   /// Whether all recorded copies of `packs` are intact and enough, with one request to each holder. The caller has
   /// checked this node's copies if `are_own_copies_verified`.
   bool are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified);
+  /// With a shared directory, throws Error unless this node sees those `packs` that were written for `position`.
+  void check_shared_packs(std::span<const Pack> packs, std::uint64_t position);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
   /// Asks each responsive holder once to remove its copies of `packs`. Garbage collection removes those that remain.

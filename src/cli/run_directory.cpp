@@ -101,22 +101,37 @@ void check_shared_checkpoints(const RunOptions& options) {
     throw std::invalid_argument("cannot resume: " + options.checkpoint_directory + " holds no acknowledged checkpoint");
 }
 
+/// Throws if node `id` has the record of a checkpoint in the checkpoint directory, but finds nothing there.
+void check_shared_directory_mounted(const RunOptions& options, NodeId id) {
+  const Path directory = get_node_directory(options.run_directory, id);
+  if (!list_shared_files(options.checkpoint_directory).empty() || exists(directory / storage::pack_directory_name) ||
+      storage::read_stored_state(get_system_disk(), directory).record.empty())
+    return;
+  throw std::invalid_argument(
+      fmt::format("{} has a commit record, but --checkpoint-directory {} holds no checkpoint on "
+                  "this machine; mount its file system",
+                  directory.string(), options.checkpoint_directory));
+}
+
+Path get_journal_parent_directory(const RunOptions& options) {
+  const Path directory = options.checkpoint_directory.empty() ? options.run_directory : options.checkpoint_directory;
+  return weakly_canonical(absolute(directory)) / files::journal_directory_name;
+}
+
 /// Throws if the outputs are a copy from before the checkpoint that `options` select. `ids` are local nodes.
 void check_output_directories(const RunOptions& options, const std::vector<NodeId>& ids) {
   if (options.is_changed_program_accepted) return;
   const Path working_directory = fs::current_path();
-  const Path directory = options.checkpoint_directory.empty() ? options.run_directory : options.checkpoint_directory;
   std::optional<std::string> path;
   try {
     auto states = storage::read_stored_states(get_system_disk(), options.run_directory, ids);
     if (!options.checkpoint_directory.empty())
-      states.push_back(storage::read_shared_state(get_system_disk(), directory));
+      states.push_back(storage::read_shared_state(get_system_disk(), options.checkpoint_directory));
     const storage::StoredState state = storage::select_stored_state(states);
     const std::optional<CommitRecord> record = decode_commit_record(state.record);
     if (!record) return;
     const CheckpointId id = list_checkpoints(*record).at(find_checkpoint(*record, options.resume_name));
-    const files::VersionJournal journal(directory / files::journal_directory_name, state.run.run_id, working_directory,
-                                        {});
+    const files::VersionJournal journal(get_journal_parent_directory(options), state.run.run_id, working_directory, {});
     path = files::find_omitted_output(journal, working_directory, {id.position, id.origin_epoch});
   } catch (const std::runtime_error&) {  // The agents see all disks, and report a conflict or an unknown name.
   }
@@ -300,6 +315,8 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   if (options.is_resume) {
     storage::read_stored_states(get_system_disk(), run_directory, ids);  // Throws if the record may be unreadable.
     check_output_directories(options, ids);
+    std::ranges::move(files::lock_journals(get_journal_parent_directory(options), fs::current_path()),
+                      std::back_inserter(locks));
   }
   separate_hard_links(run_directory);
   for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {
@@ -313,6 +330,7 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
 std::vector<Descriptor> prepare_node_directory(const RunOptions& options, NodeId id) {
   const Path directory = get_node_directory(options.run_directory, id);
   if (options.is_overwrite && exists(directory) && !is_node_directory(directory)) throw_foreign_file_error(directory);
+  if (!options.is_overwrite && !options.checkpoint_directory.empty()) check_shared_directory_mounted(options, id);
   std::vector<Descriptor> locks;
   locks.push_back(lock_directory(options.run_directory, id));
   locks.push_back(lock_directory(directory));

@@ -35,6 +35,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
                                                                                                 : agent.output_location;
   config.history_id = state.history.run_id;
+  for (const RunCommand& command : state.history.commands) config.command_ids.push_back(command.id);
   config.epoch_token = active_nodes.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
   config.is_output_followed = state.checkpoint && rank == 0 && get_chosen_output(state).is_followed;

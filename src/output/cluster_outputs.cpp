@@ -43,9 +43,9 @@ struct OutputGroup {
 class ClusterOutputs final : public OutputService, public CheckpointParticipant {
  public:
   ClusterOutputs(Platform& platform, const StorageClientOptions& options, OutputLocation location,
-                 std::uint64_t epoch_token, const std::string& history_id)
-      : context_{platform,    options,    location,
-                 epoch_token, history_id, [this](const std::exception& error) { set_failure(error); }},
+                 std::uint64_t epoch_token, const std::vector<std::string>& lineage_ids)
+      : context_{platform,    options,     location,
+                 epoch_token, lineage_ids, [this](const std::exception& error) { set_failure(error); }},
         monitor_(platform.create_monitor()),
         progress_(platform, *options.observer, "saving output files"),
         staging_area_(context_),
@@ -288,8 +288,11 @@ namespace reprise {
 
 std::shared_ptr<OutputService> create_cluster_output_service(Platform& platform, StorageClientOptions& options,
                                                              OutputLocation location, std::uint64_t epoch_token,
-                                                             const std::string& history_id) {
-  auto service = std::make_shared<output::ClusterOutputs>(platform, options, location, epoch_token, history_id);
+                                                             const std::string& history_id,
+                                                             const std::vector<std::string>& command_ids) {
+  std::vector lineage_ids{history_id};  // Version 0.4.0 named its directories by that.
+  lineage_ids.insert(lineage_ids.end(), command_ids.begin(), command_ids.end());
+  auto service = std::make_shared<output::ClusterOutputs>(platform, options, location, epoch_token, lineage_ids);
   options.outputs = service;
   return service;
 }

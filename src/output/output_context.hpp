@@ -14,13 +14,13 @@ struct OutputContext {
   const StorageClientOptions options;
   const OutputLocation location;
   const std::uint64_t epoch_token;
-  const std::string history_id;
+  const std::vector<std::string> lineage_ids;
   const storage::JobQueue::FailureHandler handle_failure;
 
   Disk& disk = platform.get_disk();
   const Path node_directory = options.staging_directory.parent_path();
   TemporaryDirectories directories{platform,      node_directory, options.credentials.run_id,
-                                   options.epoch, epoch_token,    history_id};
+                                   options.epoch, epoch_token,    lineage_ids};
   SharingDetector detector{platform, options, directories};
 
   bool is_shared(const std::string& final_path, const Path& target) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <mutex>
 #include <optional>
@@ -44,18 +45,19 @@ bool is_missing_path_error(const std::system_error& error) {
 
 TemporaryDirectories::TemporaryDirectories(Platform& platform, const Path& node_directory, const std::string& run_id,
                                            std::uint64_t epoch, std::uint64_t epoch_token,
-                                           const std::string& history_id)
+                                           const std::vector<std::string>& lineage_ids)
     : platform_(platform),
       disk_(platform.get_disk()),
       list_directory_(node_directory / list_directory_name),
       name_prefix_(fmt::format(".reprise-{}-", format_hash(run_id))),
       epoch_(epoch),
       epoch_token_(fmt::format("{:016x}", epoch_token)),
-      history_hash_(format_hash(history_id)),
-      monitor_(platform.create_monitor()) {}
+      monitor_(platform.create_monitor()) {
+  std::ranges::transform(lineage_ids, std::back_inserter(lineage_hashes_), format_hash);
+}
 
 std::string TemporaryDirectories::format_name(const std::string& token) const {
-  return fmt::format("{}{}-{}-{}.tmp", name_prefix_, history_hash_, token, epoch_);
+  return fmt::format("{}{}-{}-{}.tmp", name_prefix_, lineage_hashes_.back(), token, epoch_);
 }
 
 Path TemporaryDirectories::get_staging_path(const Path& target, std::uint64_t position,
@@ -113,8 +115,10 @@ Path TemporaryDirectories::create_probe(const Path& directory) {
 std::vector<Path> TemporaryDirectories::list_older_directories(const Path& directory) const {
   std::vector<Path> paths;
   for (const std::string& name : disk_.list_directory(directory)) {
-    const bool is_of_run = name.starts_with(name_prefix_) || name.find(history_hash_) != std::string::npos;
-    if (is_of_run && parse_epoch(name).value_or(epoch_) < epoch_) paths.push_back(directory / name);
+    if (parse_epoch(name).value_or(epoch_) >= epoch_) continue;
+    const auto is_in_name = [&](const std::string& hash) { return name.find(hash) != std::string::npos; };
+    if (name.starts_with(name_prefix_) || std::ranges::any_of(lineage_hashes_, is_in_name))
+      paths.push_back(directory / name);
   }
   return paths;
 }

@@ -16,9 +16,10 @@ namespace reprise::output {
 class TemporaryDirectories {
  public:
   /// `epoch_token` is equal on the nodes of an epoch, and tells it from the epochs of other runs with that `run_id`.
-  /// `history_id` identifies the directories from before a resume on other nodes, which changes `run_id`.
+  /// `lineage_ids` identify the directories from before a resume on other nodes, which changes `run_id`. The last one
+  /// names this epoch's, and is not among those of a copy of the run.
   TemporaryDirectories(Platform& platform, const Path& node_directory, const std::string& run_id, std::uint64_t epoch,
-                       std::uint64_t epoch_token, const std::string& history_id);
+                       std::uint64_t epoch_token, const std::vector<std::string>& lineage_ids);
 
   /// This epoch's temporary directory in `directory`.
   [[nodiscard]] Path get_path(const Path& directory) const { return directory / format_name(epoch_token_); }
@@ -45,7 +46,7 @@ class TemporaryDirectories {
   std::string name_prefix_;
   std::uint64_t epoch_;
   std::string epoch_token_;
-  std::string history_hash_;
+  std::vector<std::string> lineage_hashes_;
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;

@@ -192,8 +192,8 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
-  const auto outputs =
-      create_cluster_output_service(platform, options, config.output_location, config.epoch_token, config.history_id);
+  const auto outputs = create_cluster_output_service(platform, options, config.output_location, config.epoch_token,
+                                                     config.history_id, config.command_ids);
   const auto storage = create_storage_client(platform, std::move(options));
 
   NodeContext context;

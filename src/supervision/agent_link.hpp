@@ -41,9 +41,10 @@ struct ProgramConfig {
   bool is_directory_shared = false;
   std::string staging_directory;
   OutputLocation output_location = OutputLocation::automatic;
-  std::string history_id;         ///< Unlike `run_id`, it is unchanged by a resume on other nodes.
-  std::uint64_t epoch_token = 0;  ///< Random, and equal on the nodes of the epoch.
-  std::string resume_record;      ///< From encode_commit_record(), or empty.
+  std::string history_id;                ///< Unlike `run_id`, it is unchanged by a resume on other nodes.
+  std::vector<std::string> command_ids;  ///< Of the commands that have started and resumed the run, oldest first.
+  std::uint64_t epoch_token = 0;         ///< Random, and equal on the nodes of the epoch.
+  std::string resume_record;             ///< From encode_commit_record(), or empty.
   Duration checkpoint_interval{0};
   Duration start_time{0};       ///< Of the process, on its machine's clock. Set only in its first ProgramConfig.
   Duration run_time_origin{0};  ///< See TimeMarks.

@@ -6,11 +6,12 @@
 //   fence-EPOCH/     see RealFiles
 // Its home in the run directory also holds `location`, the paths of the working directory and of the home itself, in
 // `markers/` a symbolic link to each result of mark_directory(), in `former-directories/` the path of each earlier
-// working directory, and `is-copy` once it has been used at another path.
+// working directory, `is-copy` once it has been used at another path, and `fork-name` after a fork.
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -47,6 +48,8 @@ constexpr std::size_t max_recent_epoch_count = 4;
 constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
+/// Holds the file name of the home's journal in the working directory.
+constexpr const char* fork_record_name = "fork-name";
 constexpr const char* markers_name = "markers";
 constexpr const char* former_directories_name = "former-directories";
 /// The position at which a copy of the run directory has continued a journal that it shares with its original.
@@ -63,7 +66,16 @@ std::string get_move_note_name(const std::string& path, const std::string& moved
   return fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
 }
 
+/// It depends only on the paths, so a node with an empty run directory finds it too.
+Path get_fork_path(const Path& home_directory, const Path& working_directory) {
+  const std::string& home = home_directory.native();
+  return working_directory / fmt::format("{}files-{:016x}", hidden_name_prefix, XXH3_64bits(home.data(), home.size()));
+}
+
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
+  if (Path name; std::ifstream(home_directory / fork_record_name) >> name) return working_directory / name.filename();
+  if (std::error_code error; exists(get_fork_path(home_directory, working_directory), error))
+    return get_fork_path(home_directory, working_directory);
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
 
@@ -105,8 +117,10 @@ void update_location(const Path& home_directory, const Path& working_directory) 
     std::ofstream(home_directory / copy_flag_name).close();
     if (is_location_of_original(location, home_directory)) {
       remove_all(home_directory / markers_name, error);
-      // A journal that is in the working directory itself remains the original's.
-      if (is_same_case && !exists(home_directory / entries_name, error)) return;
+      // Without a fork, a journal that is in the working directory itself remains the original's.
+      if (is_same_case && !exists(home_directory / entries_name, error) &&
+          get_link_path(home_directory, working_directory) != get_fork_path(home_directory, working_directory))
+        return;
     }
   }
   if (const std::string former = location.working_directory; !former.empty() && !is_same_case) {
@@ -190,6 +204,37 @@ bool resembles_file(const std::string& path, const std::string& original_path) t
   return std::ranges::includes(original_entries, entries);
 } catch (const std::system_error&) {
   return false;
+}
+
+/// Links the files as `cp -al` does. The writer of `source` may be running, and may remove files meanwhile.
+void duplicate_journal(const Path& source, const Path& destination) {
+  create_directory(destination, source);
+  // An entry follows the content that it names.
+  if (exists(source / entries_name) && exists(source / "notes")) {
+    fs::copy_file(source / entries_name, destination / entries_name);
+    sync_path(destination / entries_name);
+  }
+  for (const Path& path : list_paths(source)) {
+    const Path copy_path = destination / path.filename();
+    try {
+      if (is_directory(symlink_status(path))) {
+        duplicate_journal(path, copy_path);
+      } else if (!exists(copy_path)) {
+        link_or_copy_file(path, copy_path, path);
+      }
+    } catch (const std::system_error&) {
+      if (exists(symlink_status(path))) throw;
+    }
+  }
+  sync_path(destination);
+}
+
+/// Returns nothing if another process holds the lock. Its name depends on `directory`, since `cp -al` links it.
+std::optional<Descriptor> lock_journal(const std::string& directory) {
+  const std::string path = fmt::format("{}/lock-{:016x}", directory, XXH3_64bits(directory.data(), directory.size()));
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return std::nullopt;
+  return file;
 }
 
 void remove_markers(const Path& home_directory) {
@@ -697,6 +742,30 @@ std::function<void()> VersionJournal::prepare_sync() {
   return [paths = std::exchange(unsynced_paths_, {})] {
     for (const Path& path : paths) sync_path(path);
   };
+}
+
+std::vector<Descriptor> lock_journals(const Path& parent_directory, const Path& working_directory) {
+  std::vector<Descriptor> locks;
+  for (const Path& home_directory : list_paths(parent_directory)) {
+    const Path source = get_link_path(home_directory, working_directory);
+    if (exists(home_directory / entries_name)) continue;
+    if (!are_on_same_mount(home_directory / entries_name, source)) mkdir(source.c_str(), 0700);
+    if (!is_directory(symlink_status(source)) || belongs_to_other_user(source)) continue;
+    std::optional<Descriptor> lock = lock_journal(source);
+    const Path fork_path = get_fork_path(home_directory, working_directory);
+    // The name of a fork must follow a move of its home.
+    if (source != fork_path && (!lock || exists(home_directory / fork_record_name))) {
+      const Path temporary_path = Path(fork_path) += "-new";
+      for (const Path& path : {fork_path, temporary_path}) remove_all(path);
+      duplicate_journal(source, temporary_path);
+      rename(temporary_path, fork_path);
+      sync_path(working_directory);
+      write_file_atomically(get_system_disk(), home_directory / fork_record_name, fork_path.filename().string());
+      lock = lock_journal(fork_path);
+    }
+    if (lock) locks.push_back(std::move(*lock));
+  }
+  return locks;
 }
 
 bool link_journals(const Path& parent_directory, const Path& working_directory) {
