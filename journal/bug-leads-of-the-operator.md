@@ -14,10 +14,10 @@ A model tester listed them for 0.4.0. Another model examined them after the fixe
 | A moved case keeps a dangling `.reprise-files-*` link | Refuted for a run without a checkpoint: the next command removes it |
 | Two kept checkpoints with one name | Fixed: branches-equal-checkpoint-names |
 | An unpacked backup keeps later release markers | Fixed: restores-collect-after-unpacked-backup |
-| `--overwrite` on a copy deletes the original's file versions | Untried on two file systems. By reading, `remove_journals` spares those of an original |
+| `--overwrite` on a copy deletes the original's file versions | Refuted on two file systems: the original still resumes from an earlier checkpoint |
 | A `cp -al` backup follows the live record | Fixed: `AHardLinkBackupKeepsItsRecord` |
 | A host that `--overwrite` has left out | Fixed: operator-stale-disk-of-overwritten-run |
-| A copy and its original fence each other in a site's etcd | A copy has keys of its own: operator-site-etcd-copy. Concurrent runs are untried |
+| A copy and its original fence each other in a site's etcd | A copy has keys of its own: operator-site-etcd-copy. Two concurrent runs have exact results |
 | `--accept-changed-program` covers later recoveries | Fixed: `AcceptingAChangedProgramDoesNotCoverALaterTakeover` |
 | An extension of a run of 0.3.0 that holds the future of its request | Untried |
 | Slurm on several hosts, a site's etcd with TLS or users, partitions during a resume or a collect | Untried here |
@@ -30,6 +30,7 @@ other's checkpoints to `other-runs/`. The states equal those of a run on three n
 **`compute_checksum` collides for tiny tiles.** XXH3 XORs the seed, here the tile index, into a short input. Two tiles of three bytes have equal checksums with
 `0 0 0` and with `0 0 7`. By the formula alone, so have two tiles of two `int64_t` with 0 and with 3. The value still equals the sequential one, and the runtime decides nothing by it.
 Not changed: another seed would change the checksums that users have recorded, and those in the logs of stored runs.
+Checkpoints use the unseeded XXH3-128, and `reprise export` writes the right bytes for these values.
 
 **Random sequences of commands.** 97 of 99 new seeds passed. One repeated a line after SIGINT to `reprise node`, which by reading is the documented limit between printing and
 recording. One stopped after a takeover with a log that only the lost machine had, which is a known issue.
