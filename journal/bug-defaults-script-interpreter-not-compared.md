@@ -7,6 +7,8 @@ Case: defaults-script-interpreter-not-compared. Found by a model tester of the p
 **Cause.** The kernel opens the interpreter itself, so only the script became an input.
 
 **Fix.** Each `exec` reads that line and reports the interpreter as executed, and in turn the interpreter of that.
+A symbolic link through which `main` starts a child is compared too (identity-relinked-child-executable, found by reading), unless it leads to the
+pinned executable (identity-linked-executable-refuses-recovery).
 
 **Not covered.** The command of `reprise run` itself, unless it is the runtime's executable: the agent starts it without the preloaded library.
 

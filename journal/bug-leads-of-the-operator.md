@@ -34,3 +34,8 @@ Checkpoints use the unseeded XXH3-128, and `reprise export` writes the right byt
 
 **Random sequences of commands.** 97 of 99 new seeds passed. One repeated a line after SIGINT to `reprise node`, which by reading is the documented limit between printing and
 recording. One stopped after a takeover with a log that only the lost machine had, which is a known issue.
+
+Later, 171 of 172 passed. The other repeated two lines after SIGINT to all nodes of `reprise node`: an agent then exits at once, without saving the count of its last batch.
+
+**The simulator's rule for absent nodes.** It took a restarted coordinator for trusted if its last epoch had reached its own disk but not the `--checkpoint-directory`.
+It then reported a documented wait as a failure. It now compares with the higher of the two epochs.

@@ -784,7 +784,7 @@ FileReply FileCalls::locate_file(const std::string& path, int flags, const Acces
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
   }
-  file.linked_path.clear();  // ProgramIdentity compares the code.
+  if (flags == 0) file.linked_path.clear();  // ProgramIdentity compares a library.
   const bool is_generated = file.source != FileSource::original;
   if (needs_snapshot(file, access)) {
     std::string location =

@@ -140,6 +140,12 @@ void InputRecords::exclude_executable(const std::string& path) {
   if (own_records_.contains(path) && (!own_records_.at(path).is_read() || own_records_.at(path).is_only_executed)) {
     unsent_paths_.erase(path);
     own_records_.erase(path);
+    std::erase_if(link_targets_, [&](const auto& link) {
+      if (link.second != path) return false;
+      unsent_paths_.erase(link.first);
+      own_records_.erase(link.first);
+      return true;
+    });
   }
   if (!role_.is_executing) return;
   for (const auto& [input_path, record] : own_records_) verify_logged_read(input_path, record);

@@ -141,7 +141,10 @@ cluster::NodeState read_initial_state(Simulation& simulation, Machine& machine, 
   Scheduler scheduler(0);
   SimulatedDisk disk(scheduler);
   disk.restore_snapshot(snapshot);
-  return cluster::load_state(disk, config);
+  cluster::NodeState state = cluster::load_state(disk, config);
+  // A coordinator may have failed before its epoch reached the shared directory. The new agent has not entered it.
+  state.last_epoch = std::max(state.last_epoch, cluster::load_own_state(disk, config).last_epoch);
+  return state;
 }
 
 class MetadataStoreMemberProcess final : public cluster::MetadataStoreProcess {

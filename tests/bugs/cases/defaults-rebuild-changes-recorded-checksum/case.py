@@ -19,8 +19,8 @@ from harness.verdict import Verdict
 def check_recovery(scenario: Scenario) -> Verdict:
     directory = scenario.create_directory("work")
     program = directory / "model"
-    scenario.build_program("model.cpp", "-DVALUE=1", output=program)
-    rebuilt_program = scenario.build_program("model.cpp", "-DVALUE=2")
+    scenario.build_program("rebuilt_model.cpp", "-DVALUE=1", output=program)
+    rebuilt_program = scenario.build_program("rebuilt_model.cpp", "-DVALUE=2")
     expected = f"{hashlib.sha256(program.read_bytes()).hexdigest()}  model\n"
     flag_path = scenario.create_directory("flags") / "finish"
     os.environ["REPRISE_DIRECT_PATHS"] = str(flag_path.parent)

@@ -1,4 +1,4 @@
-// Usage: model FLAG_PATH. Saves a checkpoint, waits until FLAG_PATH exists, and prints VALUE.
+// Usage: rebuilt_model FLAG_PATH. Saves a checkpoint, waits until FLAG_PATH exists, and prints VALUE.
 #include <unistd.h>
 
 #include <cstdio>
