@@ -9,6 +9,9 @@ Case: mappings-find-inum-finds-nothing. Found by a model tester of the part `map
 **Fix.** `d_ino` is 0, which gnulib defines as unknown, if the directory is open with `O_NONBLOCK`. gnulib opens it so, and the layer's `opendir`
 does not. `glob` and shells would skip an entry with that number.
 
+**A mistake of the first fix** (entries-glob-through-system-link-is-empty; a model tester of the part `entries`). The C library's `opendir`, which serves
+paths in system directories, sets that flag too. The layer now clears it.
+
 **Cost.** `find -inum` calls `stat` for each entry.
 
 **Rejected.** Real numbers: other nodes show an output through a placeholder, whose inode does not exist at the time of the listing.

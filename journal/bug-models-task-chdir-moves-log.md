@@ -16,7 +16,10 @@ changed its directory since the launch, launches then become synchronous.
 first fix restarted the run with one worker at a task's first `chdir`. The repeated task failed in `mkdir`, since its scratch directory had stayed.
 That restart remains for `fts_open`, and for a relative path in a thread that may work for such a task or for other code.
 
-**Cost.** One more request for each `chdir` of a task.
+**A mistake of the second fix** (entries-returning-task-leaves-main-in-directory; a model tester of the part `entries`). The process followed a task only when
+the issuing thread reported its end, which a dependent task could precede. Each path call now first looks for such tasks that have ended.
+
+**Cost.** One more request for each `chdir` of a task, and one for its end.
 
 **Rejected.** `unshare(CLONE_FS)` on each worker: the default seccomp profile of containers refuses it, and the issuing thread runs tasks too.
 

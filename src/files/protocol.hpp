@@ -114,6 +114,8 @@ enum class Operation : std::uint8_t {
   prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
   /// A task enters `directories[0]`, and the path is ".". Unless the reply is direct, only that task moves.
   enter_task_directory,
+  /// Such a task at the position `value` has ended. The process must enter the directory that the reply may name.
+  release_task_directory,
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
@@ -183,6 +185,7 @@ enum class Operation : std::uint8_t {
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
   report_delivered_output,
+  report_shared_staging,      ///< From another node. See BaseDirectory::check_staging().
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
@@ -218,8 +221,7 @@ enum class Outcome : std::uint8_t {
   retry,     ///< The caller waits for output files or for rank 0, and asks again.
   /// The caller is another thread of the program. It may be working for a task before the position `value`, which
   /// would need another reply. So it waits for those that are running, and asks again.
-  ambiguous,
-  moved  ///< A task has ended in the directory that the text names. The process enters that, and the caller asks again.
+  ambiguous
 };
 
 /// A file that the program has opened before, and whose new copy is the reply's descriptor. Otherwise zeros.
@@ -302,6 +304,8 @@ struct RuntimeHooks {
   /// Waits for the tasks before `end_position` that are running now. Returns false if one may be waiting for the
   /// caller.
   bool (*wait_for_running_tasks)(std::uint64_t end_position);
+  /// The same, but only for the tasks that are waiting for a lock.
+  bool (*wait_for_blocked_tasks)();
   /// Each thread that the runtime starts calls this first.
   void (*register_runtime_thread)();
 };

@@ -197,6 +197,11 @@ std::string shorten_resolved_path(std::string_view path, const std::string& reso
   return resolved_path.substr(is_relative ? base_directory.size() + 1 : 0);
 }
 
+void report_shared_staging(const std::string& path) {
+  if (has_server() && get_base_directory() != get_agent_directory())
+    send_request({Operation::report_shared_staging, {Scope::runtime}}, path);
+}
+
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash) {
   if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position, hash}, path);
 }

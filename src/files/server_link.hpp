@@ -39,6 +39,8 @@ void report_stalled_task(const std::string& task);
 /// The same while the issuing thread waits for tasks.
 void report_stalled_launch(const std::string& task);
 
+/// For any thread. See Operation::report_shared_staging.
+void report_shared_staging(const std::string& path);
 /// For any thread. See note_local_output().
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
 // See the Operations with these names.

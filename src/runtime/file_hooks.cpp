@@ -109,11 +109,32 @@ bool wait_for_running_tasks(std::uint64_t end_position) {
   }
 }
 
-constexpr files::RuntimeHooks hooks{
-    describe_caller,     [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
-    is_in_task,          get_thread,
-    describe_thread,     wait_for_running_tasks,
-    register_task_thread};
+bool wait_for_blocked_tasks() {
+  using namespace std::chrono_literals;
+  if (!is_any_task_running()) return true;
+  const InterpreterLockRelease release;
+  const RuntimeScope scope(RuntimeScope::other_thread);
+  std::this_thread::sleep_for(2ms);  // A task may just have passed work to this thread.
+  std::vector<BlockedTask> awaited = list_blocked_tasks();
+  for (auto progress_time = std::chrono::steady_clock::now(); !awaited.empty();) {
+    std::this_thread::sleep_for(6ms);
+    const std::vector<BlockedTask> blocked = list_blocked_tasks();
+    std::erase_if(awaited, [&](const BlockedTask& task) { return std::ranges::count(blocked, task) == 0; });
+    const auto now = std::chrono::steady_clock::now();
+    if (blocked.size() < list_task_positions().size()) progress_time = now;  // Another task may hold the lock.
+    if (now - progress_time > 2s) break;
+  }
+  return awaited.empty();
+}
+
+constexpr files::RuntimeHooks hooks{describe_caller,
+                                    [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
+                                    is_in_task,
+                                    get_thread,
+                                    describe_thread,
+                                    wait_for_running_tasks,
+                                    wait_for_blocked_tasks,
+                                    register_task_thread};
 
 }  // namespace
 

@@ -90,27 +90,18 @@ TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
   EXPECT_EQ(run_shell("cat $(ls -S ?/log) | cksum"), run_shell("(cat log; echo 1; echo 2; cat log log) | cksum"));
 }
 
-TEST_F(SeparateDisksTest, AFirstAppendToALargeLogNeedsTheRowsOfTheLostMachine) {
-  run_shell("mkdir 0/logs 1/logs 2/logs; seq 30000 > 0/logs/jobs");
+TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine) {
+  run_shell("mkdir 0/logs 1/logs 2/logs; echo old > 0/logs/jobs");
   const Arguments actions{"checkpoint:", gate, "append:logs/jobs"};
-  expect_failure(run_and_lose_coordinator(actions), "the program appends to logs/jobs, which had 168894 bytes");
+  expect_failure(run_and_lose_coordinator(actions), "the program appends to logs/jobs, which had 4 bytes");
   run_shell("rm -r 0/run 0/logs/jobs");
   start_machines(actions, {"--resume"});
-  expect_failure(wait_for_machines(), "the program appends to logs/jobs, which had 168894 bytes");
-  run_shell("seq 30000 | tee 0/logs/jobs 1/logs/jobs > 2/logs/jobs");
+  expect_failure(wait_for_machines(), "the program appends to logs/jobs, which had 4 bytes");
+  run_shell("echo old | tee 0/logs/jobs 1/logs/jobs > 2/logs/jobs");
   start_machines(actions, {"--resume"});
   const CommandResult result = wait_for_machines();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("cat $(ls -S ?/logs/jobs)"), run_shell("seq 30000; echo 0; seq 30000; seq 30000"));
-}
-
-TEST_F(SeparateDisksTest, ATakeoverContinuesTheSmallLogsOfTheLostMachine) {
-  run_shell("echo old | tee 0/early 0/late > 0/unseen");
-  const CommandResult result = run_and_lose_coordinator(
-      {"sh:test -e early || echo header > early", "checkpoint:", gate,
-       "sh:test -e late || echo header > late; for path in early late unseen; do echo new >> $path; done"});
-  EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("cat [12]/early [12]/late [12]/unseen"), "old\nnew\nold\nnew\nold\nnew\n");
+  EXPECT_EQ(run_shell("cat $(ls -S ?/logs/jobs)"), "old\n0\nold\nold\n");
 }
 
 TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrOverwritesIt) {
@@ -194,10 +185,10 @@ TEST_F(SeparateDisksTest, AFileIsRegeneratedIfItsEarlierContentIsEqualOrOverwrit
 }
 
 TEST_F(SeparateDisksTest, AnAppendBeforeTheFirstCheckpointIsNotRegeneratedWithoutTheEarlierContent) {
-  run_shell("seq 30000 > 0/log");
+  run_shell("echo old > 0/log");
   expect_failure(run_and_lose_coordinator({"append:log", "task:true", gate}),
-                 "the run has appended to log, which had 168894 bytes");
-  EXPECT_EQ(run_shell("cat ?/log"), run_shell("seq 30000; echo 0"));
+                 "the run has appended to log, which had 4 bytes");
+  EXPECT_EQ(run_shell("cat ?/log"), "old\n0\n");
 }
 
 TEST_F(SeparateDisksTest, AnAppendAfterTheLastCheckpointDoesNotContinueTheFileOfAnotherJob) {

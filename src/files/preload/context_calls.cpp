@@ -23,7 +23,6 @@ struct EarlierVariable {
 
 EarlierVariable* newest_variable = nullptr;
 std::atomic<std::uint64_t> last_variable_position;  ///< The highest EarlierVariable::end_position so far.
-std::atomic<bool> has_task_directories;
 pthread_mutex_t variable_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 void lock_variables() { pthread_mutex_lock(&variable_mutex); }
@@ -140,19 +139,10 @@ void reprise::files::prepare_context_change(ContextPart part) {
     const ServerCall reply(Operation::prepare_context_change, {AT_FDCWD, "."}, static_cast<int>(part));
 }
 
-std::optional<int> reprise::files::enter_task_directory(int directory) {
-  if (directory < 0) return std::nullopt;
-  const ServerCall reply(Operation::enter_task_directory, {directory, "."});
-  if (reply.is_direct()) return std::nullopt;
-  has_task_directories = true;
-  return reply.get_result();
-}
-
-bool reprise::files::may_have_task_directory() { return has_task_directories && is_in_task(); }
-
 void reprise::files::check_child_process() {
   const Caller caller = describe_caller();
-  if (caller.seen_position <= caller.oldest_task_position) return;
+  // A task that has a thread of its own more likely waits for that.
+  if (caller.seen_position <= caller.oldest_task_position || task_thread_count != 0) return;
   const ServerCall reply(Operation::check_child_process, {AT_FDCWD, "."}, 0, last_variable_position);
 }
 

@@ -153,7 +153,12 @@ extern "C" {
 
 DIR* opendir(const char* path) {
   ServerCall reply(Operation::open, {AT_FDCWD, path}, O_RDONLY | O_DIRECTORY);
-  if (reply.is_direct()) return REPRISE_NEXT(opendir)(reply.get_path());
+  if (reply.is_direct()) {
+    DIR* stream = REPRISE_NEXT(opendir)(reply.get_path());
+    // A link may lead into the view. See Listing::has_inode_numbers.
+    if (stream != nullptr) syscall(SYS_fcntl, dirfd(stream), F_SETFL, 0);
+    return stream;
+  }
   DIR* stream = reply.get_result() == 0 ? fdopendir(reply.descriptor) : nullptr;
   if (stream != nullptr) reply.descriptor = -1;
   return stream;

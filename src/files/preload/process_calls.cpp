@@ -262,7 +262,11 @@ void* run_thread(void* memory) {
   const ThreadStart start = *static_cast<ThreadStart*>(memory);
   std::free(memory);
   set_thread_origin(start.origin);
-  return start.function(start.argument);
+  if (start.origin.scope != Scope::task || start.origin.is_team_member) return start.function(start.argument);
+  ++task_thread_count;
+  void* result = start.function(start.argument);
+  --task_thread_count;
+  return result;
 }
 
 /// The result is valid until the thread's next call.

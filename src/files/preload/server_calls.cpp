@@ -176,9 +176,11 @@ bool needs_server(Operation operation, const char* path, const char* second_path
 }  // namespace
 
 constinit thread_local ThreadOrigin thread_origin{};
+std::atomic<int> task_thread_count;
 
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
+  if (request.operation <= Operation::enter_task_directory) release_task_directories();
   for (const std::uint64_t start_time = get_milliseconds();;) {
     reply.outcome = Outcome::done;
     reply.text[0] = '\0';
@@ -186,11 +188,9 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
     reply.error = socket < 0 ? errno : exchange_messages(socket, request, path, second_path, reply);
     syscall(SYS_close, socket);
     if (reply.outcome == Outcome::ambiguous) {
-      request.have_tasks_finished = runtime_hooks.load()->wait_for_running_tasks(reply.value);
-      continue;
-    }
-    if (reply.outcome == Outcome::moved) {
-      syscall(SYS_chdir, reply.text.data());
+      request.have_tasks_finished = request.operation == Operation::check_child_process
+                                        ? runtime_hooks.load()->wait_for_blocked_tasks()
+                                        : runtime_hooks.load()->wait_for_running_tasks(reply.value);
       continue;
     }
     if (reply.outcome != Outcome::retry) break;
@@ -237,6 +237,8 @@ ThreadOrigin describe_new_thread(bool is_team_member) {
   return {caller.scope, is_team_member || caller.scope == Scope::task ? hooks->get_thread() : nullptr, is_team_member};
 }
 
+const RuntimeHooks* get_runtime_hooks() { return runtime_hooks; }
+
 void set_thread_origin(const ThreadOrigin& origin) {
   thread_origin = origin;
   if (origin.scope == Scope::runtime) runtime_hooks.load()->register_runtime_thread();
@@ -258,6 +260,7 @@ const Counters& get_counters() {
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
 void prepare_child_process() {
+  release_task_directories();
   check_child_process();
   end_live_files();
   (is_in_task() ? has_task_children : has_children) = true;

@@ -28,6 +28,8 @@ struct ThreadOrigin {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local ThreadOrigin thread_origin;
 /// The origin of a thread that the caller starts.
 ThreadOrigin describe_new_thread(bool is_team_member);
+/// Of the running threads that tasks have started, other than OpenMP's.
+extern std::atomic<int> task_thread_count;
 /// A new thread calls this first.
 void set_thread_origin(const ThreadOrigin& origin);
 /// In the environment of a process that a task has started. Its value is the position of the task and
@@ -36,6 +38,8 @@ inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.
 const char* get_server_assignment();
+/// Returns null unless the process has a runtime.
+const RuntimeHooks* get_runtime_hooks();
 Caller describe_caller();
 /// Whether the caller's scope is Scope::task. Much cheaper than describe_caller().
 bool is_in_task();
@@ -54,6 +58,8 @@ void report_position_to_children();
 void prepare_context_change(ContextPart part);
 /// Returns the result of the calling task's fchdir(), or nothing if its whole process must enter `directory`.
 std::optional<int> enter_task_directory(int directory);
+/// Moves the process to the directory in which such a task has ended, if any has.
+void release_task_directories();
 /// Whether the caller may be a task with another working directory than its process.
 bool may_have_task_directory();
 /// Precedes the use of a child process. In a thread of the program, it returns once that cannot be working for a task

@@ -8,6 +8,11 @@
 namespace reprise::files {
 namespace {
 
+/// The nodes have had different names, so their tasks may rely on a directory for each node.
+constexpr const char* distinct_note_name = "has-distinct-base-directories";
+/// Another node than the writer has nevertheless needed the outputs.
+constexpr const char* common_note_name = "needs-common-base-directory";
+
 std::string get_note_name(std::uint64_t epoch) { return fmt::format("base-directory-{}", epoch); }
 
 }  // namespace
@@ -49,7 +54,7 @@ void BaseDirectory::select_directory(const std::string& path, const Access& acce
   for (std::string directory = path; !directory.empty(); directory = get_parent_path(directory)) {
     if (is_created_by_program(directory)) created_path_ = directory;
   }
-  if (created_path_.empty()) return;
+  if (created_path_.empty() || should_keep_directory()) return;
   const std::string published_path = read_published_path();
   const std::optional<Alias> alias = find_alias(published_path);
   if (!alias) return;
@@ -85,13 +90,41 @@ void BaseDirectory::check_output(const std::string& path, const Access& access) 
         (has_writer ? TaskOutputs::progress_timeout_milliseconds : TaskOutputs::claim_timeout_milliseconds))
       throw RetryRequest{};
   }
+  if (role.is_executing && !role.has_rank_zero && find_alias(read_published_path()))
+    view_.journal.write_note(distinct_note_name, 1);
   verify_directory();
   publish_directory();
   checked_role_ = {role.epoch, role.is_executing};
 }
 
+bool BaseDirectory::should_keep_directory() {
+  return !view_.role.has_rank_zero && view_.journal.read_note(distinct_note_name) &&
+         !view_.journal.read_note(common_note_name);
+}
+
+void BaseDirectory::check_staging(const std::string& path) {
+  if (is_within(path, created_path_)) require_common_directory();
+}
+
+void BaseDirectory::require_common_directory() {
+  if (!has_outputs_ || view_.role.has_rank_zero || common_epoch_ == view_.role.epoch) return;
+  const std::string published_path = read_published_path();
+  if (published_path == path_) common_epoch_ = view_.role.epoch;
+  if (!find_alias(published_path)) return;
+  for (const auto& [path, change] : get_descendants(view_.changes, path_)) {
+    if (change.source != FileSource::task) continue;
+    throw Error(
+        fmt::format("this node needs the outputs in {}, but has entered another directory, in which a task has written "
+                    "{}. Give the directory one name on all nodes, and each task its own file names",
+                    view_.format_path(published_path), view_.format_path(path)));
+  }
+  view_.journal.write_note(common_note_name, 1);
+  verify_directory();
+}
+
 void BaseDirectory::verify_directory() {
-  const std::optional<Alias> alias = has_outputs_ ? find_alias(read_published_path()) : std::nullopt;
+  const std::optional<Alias> alias =
+      has_outputs_ && !should_keep_directory() ? find_alias(read_published_path()) : std::nullopt;
   if (!alias) return;
   throw RestartError(fmt::format("the program has entered {}, and restarts to write its outputs to {}, as rank 0 has",
                                  view_.format_path(alias->first), view_.format_path(alias->second)));

@@ -20,6 +20,11 @@ class BaseDirectory {
   void check_output(const std::string& path, const Access& access);
   /// Throws that RestartError, without waiting.
   void verify_directory();
+  /// This node is about to stage the output `path` where the writer must see it.
+  void check_staging(const std::string& path);
+  /// This node stages or awaits an output. Throws RestartError if it has kept a directory of its own, or Error if
+  /// its tasks have files there.
+  void require_common_directory();
   /// Has an effect once in each epoch of a writer that has outputs in the directory.
   void publish_directory();
   /// For the writer, once the run has ended. Removes the real alias if the program has removed or renamed the
@@ -34,6 +39,8 @@ class BaseDirectory {
   std::string read_published_path();
   /// Returns nothing unless `other_path` differs in one name, which is that of a directory of the program.
   std::optional<Alias> find_alias(const std::string& other_path);
+  /// Whether this node stays in its own directory, since it has not needed that of the writer.
+  bool should_keep_directory();
   [[nodiscard]] bool is_created_by_program(const std::string& directory) const;
 
   FileView& view_;
@@ -45,6 +52,7 @@ class BaseDirectory {
   bool has_outputs_ = false;
   std::pair<std::uint64_t, bool> checked_role_;  ///< The epoch and ViewRole::is_executing.
   std::uint64_t published_epoch_ = 0;
+  std::uint64_t common_epoch_ = 0;  ///< In which the directory is known to be that of the writer.
 };
 
 }  // namespace reprise::files

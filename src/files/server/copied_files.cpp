@@ -38,10 +38,6 @@ std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint6
                   name, size));
 }
 
-[[noreturn]] void throw_restart(const std::string& name) {
-  throw RestartError(fmt::format("the program restarts with the checkpoint's earlier content of {}", name));
-}
-
 }  // namespace
 
 void CopiedFiles::add_reader(const FileState& file, const Descriptor& reader) {
@@ -231,20 +227,6 @@ void CopiedFiles::verify_appended_file(const FileState& file) {
     original_sizes_.verify_size(file);
 }
 
-bool CopiedFiles::restore_lost_file(const FileState& file) {
-  const std::optional<WriterRecords::Prefix> prefix = original_sizes_.find_lost_content(file);
-  if (prefix) restore_original(view_.format_path(file.path), *prefix);
-  return prefix.has_value();
-}
-
-void CopiedFiles::restore_missed_files() {
-  std::string name;
-  for (const std::string& path : original_sizes_.list_missed_paths()) {
-    if (restore_lost_file(view_.find_original(path))) name = view_.format_path(path);
-  }
-  if (!name.empty()) throw_restart(name);
-}
-
 void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
   view_.options.writer_notes->publish_note(view_.get_note_name(prefix_note_kind, name), view_.role.epoch,
                                            {view_.journal.get_token(), prefix.size, prefix.hash, prefix.is_retained});
@@ -302,7 +284,7 @@ void CopiedFiles::reject_original(const std::string& name, const WriterRecords::
     if (!prefix.content.empty() && !has_original(other_name, prefix)) restore_original(other_name, prefix);
   }
   if (!has_original(name, expected)) refuse_prefix(name, expected.size);
-  throw_restart(name);
+  throw RestartError(fmt::format("the program restarts with the checkpoint's earlier content of {}", name));
 }
 
 bool CopiedFiles::has_original(const std::string& name, const WriterRecords::Prefix& prefix) {

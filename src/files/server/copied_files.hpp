@@ -50,11 +50,6 @@ class CopiedFiles {
   void add_continued_file(const FileState& file);
   /// The program is about to open `file` for appending. See OriginalSizes.
   void verify_appended_file(const FileState& file);
-  /// Gives a new writer the original `file`, if only the lost machine had it and its content is recorded. Returns
-  /// whether it has done so.
-  bool restore_lost_file(const FileState& file);
-  /// The same for the files that the fast-forward has missed. Throws RestartError if there are any.
-  void restore_missed_files();
   void publish_original_sizes() { original_sizes_.publish_sizes(); }
   /// Whether the other agents need the result of update_prefixes() between checkpoints.
   [[nodiscard]] bool has_published_prefixes() const {

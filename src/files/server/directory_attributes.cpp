@@ -32,6 +32,7 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
     // A proxy belongs to this user, whose permissions must therefore be the owner's.
     if (error == EROFS || !is_owned(path)) mode = error == EROFS || error == EACCES ? 0555 : mode | S_IRWXU;
     chmod(proxy.c_str(), mode);
+    original_proxies_.insert(proxy);
   }
   if (const auto entry = times_.find(path); entry != times_.end()) time = entry->second;
   if (time) set_modification_time(proxy, *time);
@@ -77,7 +78,8 @@ void DirectoryAttributes::make_writable() {
     if (key != get_key(first.path)) continue;
     final_modes_[first.path] = first.mode;
     if (const std::string* proxy = private_files_.find_proxy(first.path);
-        proxy != nullptr && has_replaced_original(first.path))
+        proxy != nullptr && (has_replaced_original(first.path) ||
+                             (original_proxies_.contains(*proxy) && view_.changes.contains(first.path))))
       changed_proxies_.insert(*proxy);
   }
   for (const std::string& proxy : changed_proxies_) {

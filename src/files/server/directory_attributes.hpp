@@ -41,6 +41,7 @@ class DirectoryAttributes {
   PrivateFiles& private_files_;
   RealFiles& real_files_;
   std::map<std::string, std::int64_t> times_;  ///< Of the directories whose entries have changed.
+  std::set<std::string> original_proxies_;     ///< Those of originals, which the program may have renamed.
   std::set<std::string> changed_proxies_;      ///< Those whose modes the program may have changed.
   std::map<std::string, mode_t> final_modes_;  ///< By path, during an installation.
 };

@@ -143,9 +143,7 @@ bool is_own_executable(const std::string& path) {
 }  // namespace
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
-  FileState file = view_.resolve_path(path, should_follow, access);
-  if (!is_task(access) && copies_.restore_lost_file(file)) file = view_.resolve_path(path, should_follow, access);
-  return copies_.follow_link(std::move(file), access);
+  return copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
 }
 
 FileState FileCalls::resolve_name(const std::string& path, const Access& access) {
@@ -839,8 +837,11 @@ FileReply FileCalls::list_directory(const std::string& path, const Access& acces
   std::string records;
   for (const char* name : {".", ".."}) append_directory_record(records, short_path, name, FileKind::directory);
   if (directory.is_directory()) {
-    for (const auto& [name, kind] : view_.list_directory(directory, access))
-      append_directory_record(records, short_path, name, kind);
+    std::map<std::string, FileKind> entries = view_.list_directory(directory, access);
+    const auto& [own_path, other_path] = view_.directory_alias;
+    if (get_parent_path(other_path) == directory.path && entries.contains(get_file_name(other_path)))
+      entries[get_file_name(own_path)] = entries.extract(get_file_name(other_path)).mapped();
+    for (const auto& [name, kind] : entries) append_directory_record(records, short_path, name, kind);
     if (const std::string cache = view_.get_private_bytecode_cache(directory); read_attributes(cache).is_directory())
       append_directory_record(records, short_path, bytecode_cache_name, FileKind::directory);
   }

@@ -348,7 +348,7 @@ void FileServer::apply_next_role() {
     view_.journal.select_start(view_.role.epoch, {view_.role.start_position, view_.role.start_epoch});
     view_.published_position = 0;
     has_awaited_outputs_ = false;
-    task_directories_.release_tasks(max_position);
+    task_directories_ = {};
   }
 }
 
@@ -387,16 +387,12 @@ FileReply FileServer::enter_task_directory(Request request) {
   return {};
 }
 
-std::optional<FileReply> FileServer::release_task_directories(const Request& request) {
-  const Caller& caller = request.caller;
-  // Such a request does not say which tasks have finished.
-  if (request.pid != view_.issuing_pid || (caller.oldest_task_position == max_position && !caller.can_wait))
-    return std::nullopt;
-  const Descriptor directory = task_directories_.release_tasks(caller.oldest_task_position);
-  if (directory.get() < 0) return std::nullopt;
-  if (contexts_.find_directory_change(max_position, read_directory_path(request.pid, AT_FDCWD)) != 0)
+FileReply FileServer::release_task_directory(const Request& request) {
+  const Descriptor directory = task_directories_.release_task(request.value);
+  if (directory.get() < 0) return {};
+  if (contexts_.find_directory_change(max_position, read_directory_path(request.pid, AT_FDCWD)) > request.value)
     throw LaunchConflictError(directory_conflict_message);
-  return FileReply{.outcome = Outcome::moved, .text = std::filesystem::read_symlink(get_descriptor_path(directory))};
+  return {.text = std::filesystem::read_symlink(get_descriptor_path(directory))};
 }
 
 void FileServer::check_task_directories(const Request& request) const {
@@ -426,7 +422,7 @@ FileReply FileServer::handle_request(Request request) {
   Caller& caller = request.caller;
   if (caller.can_wait) view_.issuing_pid = request.pid;
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
-  if (std::optional<FileReply> reply = release_task_directories(request)) return std::move(*reply);
+  if (request.operation == Operation::release_task_directory) return release_task_directory(request);
   update_position(caller);
   check_task_directories(request);
   const Access access = describe_access(request);
@@ -496,9 +492,17 @@ FileReply FileServer::handle_request(Request request) {
       view_.records.wait_for_hashing();
       return {};
     default:
-      outputs_.add_declared_outputs();
-      return handle_path_request(request, access);
+      return handle_view_request(request, access);
   }
+}
+
+FileReply FileServer::handle_view_request(const Request& request, const Access& access) try {
+  outputs_.add_declared_outputs();
+  return handle_path_request(request, access);
+} catch (const RetryRequest&) {
+  // The other causes of a retry end at once.
+  if (access.waited_milliseconds >= maintenance_interval_milliseconds) base_directory_.require_common_directory();
+  throw;
 }
 
 FileReply FileServer::declare_output(const Request& request, const Access& access) {
@@ -756,6 +760,9 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.text = view_.options.working_directory};
     case Operation::get_requested_output:
       return {.text = view_.output_requests.get_requested_path()};
+    case Operation::report_shared_staging:
+      base_directory_.check_staging(request.paths[0]);
+      return {};
     case Operation::report_local_output:
       if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
       return {};
@@ -859,7 +866,6 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;
-  copies_.restore_missed_files();
   std::string reopened_files;
   for (const auto& [descriptor, path] : editor_.install_changes(list_open_files(program_pid_, request.pid)))
     reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');

@@ -71,6 +71,8 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  /// As handle_path_request(), with the declared outputs in their common directory.
+  FileReply handle_view_request(const Request& request, const Access& access);
   FileReply declare_output(const Request& request, const Access& access);
   /// See Operation::count_changes.
   [[nodiscard]] std::uint64_t count_changes(pid_t pid) const;
@@ -99,8 +101,7 @@ class FileServer {
   void update_position(Caller& caller);
   void prepare_context_change(ContextPart part, const Access& access);
   FileReply enter_task_directory(Request request);
-  /// Returns a reply with Outcome::moved if one of the finished tasks has stayed in its directory.
-  std::optional<FileReply> release_task_directories(const Request& request);
+  FileReply release_task_directory(const Request& request);
   /// Throws WorkerConflictError if `request` has a relative path for which TaskDirectories is not sufficient.
   void check_task_directories(const Request& request) const;
   /// The directory in the view for which `descriptor` of the process stands.

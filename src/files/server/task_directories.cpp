@@ -6,7 +6,7 @@ void TaskDirectories::enter_directory(std::uint64_t position, const std::string&
                                       Descriptor directory) {
   Entry& entry = entries_.try_emplace(position, Entry{previous_path}).first->second;
   entry.directory = std::move(directory);
-  if (entry.start_path == path) entries_.erase(position);
+  entry.has_returned = entry.start_path == path;
 }
 
 const Descriptor* TaskDirectories::find_directory(const Caller& caller) const {
@@ -18,14 +18,14 @@ const Descriptor* TaskDirectories::find_directory(const Caller& caller) const {
 
 bool TaskDirectories::is_ambiguous(const Caller& caller) const {
   const bool is_shared = caller.seen_position != 0 || caller.running_positions.first < caller.running_positions.last;
-  return is_shared && entries_.size() > (find_directory(caller) != nullptr ? 1U : 0U);
+  return is_shared && std::ranges::any_of(entries_, [&](const auto& entry) {
+           return !entry.second.has_returned && &entry.second.directory != find_directory(caller);
+         });
 }
 
-Descriptor TaskDirectories::release_tasks(std::uint64_t position) {
-  Descriptor directory;
-  for (; !entries_.empty() && entries_.begin()->first < position; entries_.erase(entries_.begin()))
-    directory = std::move(entries_.begin()->second.directory);
-  return directory;
+Descriptor TaskDirectories::release_task(std::uint64_t position) {
+  auto entry = entries_.extract(position);
+  return entry.empty() || entry.mapped().has_returned ? Descriptor() : std::move(entry.mapped().directory);
 }
 
 }  // namespace reprise::files

@@ -14,17 +14,18 @@ class TaskDirectories {
   /// The task at `position` goes from the view's directory `previous_path` to `path`, which `directory` refers to.
   void enter_directory(std::uint64_t position, const std::string& previous_path, const std::string& path,
                        Descriptor directory);
-  /// Returns null unless `caller` is a task that has left the directory in which it started.
+  /// Returns null unless `caller` is a task that has entered one.
   [[nodiscard]] const Descriptor* find_directory(const Caller& caller) const;
   /// Whether the thread `caller` may be working for such a task, other than its own.
   [[nodiscard]] bool is_ambiguous(const Caller& caller) const;
-  /// The tasks before `position` have finished. Returns the directory in which the last of them has stayed, if any has.
-  Descriptor release_tasks(std::uint64_t position);
+  /// The task at `position` has ended. Returns its last directory, unless that is the one in which it started.
+  Descriptor release_task(std::uint64_t position);
 
  private:
   struct Entry {
     std::string start_path;
     Descriptor directory{};
+    bool has_returned = false;
   };
 
   std::map<std::uint64_t, Entry> entries_;  ///< By the position of the task.
