@@ -14,10 +14,14 @@ moves the noted files below the paths that the checkpoint records as absent to `
 A spare first runs the set-up with the records of a checkpoint, so it would never see the directory. Its first follower is therefore a trial: it sees the
 files that are older than the run, and notes its removals. It may take any path, since the failure of a standby is harmless, and it never gets a rank.
 
+**Failed attempt.** A trial first went on when its spare got a rank, until the end of its fast-forward. One that waited for a stale lock file hung the recovery:
+entries-trial-follower-hangs-takeover, found by a model tester of the part `entries`. A rank now ends a trial at once, and a process with a rank starts none.
+
 **Cost.** A symbolic link for each removed original, in runs on several machines. A trial costs one more set-up, and one more recovery if the
 spare gets a rank before the second checkpoint.
 
-**What remains.** A spare notes nothing under `--standby off`, after `--resume`, outside the working directory, or for a path that the program
+**What remains.** A spare notes nothing if it gets rank 0 before its follower has done the set-up,
+under `--standby off`, after `--resume`, outside the working directory, or for a path that the program
 first uses after the first checkpoint.
 
 **Rejected.** Moving all files of such a directory: `remove_all` of a hidden directory makes the same calls as a set-up that only creates it, whose

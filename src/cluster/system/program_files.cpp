@@ -71,7 +71,6 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           agent.is_local ? nullptr : &writer_notes,
           !agent.is_local && agent.output_location == OutputLocation::local,
           config.pin_directory,
-          config.is_follower,
           create_input_log_options(agent, config),
           config.invocation_id,
           agent.command_hash,
@@ -134,7 +133,8 @@ void ProgramFiles::observe_config(const ProgramConfig& config) {
       {config.epoch, config.options.node_index == 0 && !config.is_follower, !record && !config.is_follower,
        record ? record->id.position : 0, config.is_changed_program_accepted, config.options.is_sequential,
        config.options.are_outputs_synchronous, config.options.is_sequential || config.options.are_launches_synchronous,
-       record ? record->id.origin_epoch : 0, config.options.is_sequential || config.options.worker_count == 1});
+       record ? record->id.origin_epoch : 0, config.options.is_sequential || config.options.worker_count == 1,
+       config.is_follower});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {

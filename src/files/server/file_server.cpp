@@ -168,6 +168,7 @@ std::vector<std::string> FileServer::get_variables(const Path& library_directory
 void FileServer::set_role(ViewRole role) {
   const std::scoped_lock lock(command_mutex_);
   next_role_ = role;
+  eventfd_write(notifier_.get(), 1);
 }
 
 void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk) {
@@ -233,7 +234,10 @@ void FileServer::perform_maintenance() {
   if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
   const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
+  const bool has_trial_ended = !view_.trial_paths.empty() && (next_role_ || !view_.role.is_follower);
   lock.unlock();
+  // A trial may wait for ever, and so never get to check_trial().
+  if (has_trial_ended) handle_failure_({.message = describe_trial(view_), .needs_restart = true});
   if (!kept_checkpoints.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
     view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_checkpoints.front().position);
   try {
@@ -740,6 +744,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::prepare_publication:
       outputs_.keep_store_of_tasks(request.paths[0], request.value);
+      outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
       outputs_.set_launch_time(request.paths[1], request.value);
       if (view_.options.writer_notes != nullptr)
         note_local_creation(view_, request.paths[0], request.paths[1], request.value);

@@ -84,6 +84,7 @@ struct ViewRole {
   bool are_launches_synchronous = false;  ///< The issuing thread is in the launch of each running task.
   std::uint64_t start_epoch = 0;          ///< See CheckpointId::origin_epoch.
   bool has_single_worker = false;         ///< Only the issuing thread runs tasks.
+  bool is_follower = false;               ///< It has no rank, so the run does not depend on it.
   /// When the agent configured the epoch, in the nanoseconds of file times.
   std::int64_t start_time = get_file_time();
 

@@ -25,7 +25,6 @@ struct ViewOptions {
   WriterNotes* writer_notes = nullptr;  ///< Null if all nodes are on one machine.
   bool are_outputs_local = false;  ///< An output stays on the machine of its task, which may not be that of rank 0.
   std::string pin_directory{};     ///< Has a copy of the program's executable under its absolute path.
-  bool is_standby = false;         ///< The process has started as a follower, so a new one replaces it if it fails.
   InputLog::Options input_log{};
   std::uint64_t invocation_id = 0;
   std::uint64_t command_hash = 0;

@@ -47,7 +47,7 @@ void remove_noted_tree(FileView& view, RealFiles& real_files, const std::string&
 
 bool add_trial_path(FileView& view, const std::string& path, const Access& access) {
   if (view.trial_paths.contains(path)) return true;
-  if (!view.options.is_standby || !precedes_run(view, path)) return false;
+  if (!view.role.is_follower || !precedes_run(view, path)) return false;
   view.journal.write_note(trial_note_kind, view.role.start_position);
   const std::string name = view.get_note_name(trial_note_kind, path);
   if (view.journal.read_note(trial_note_kind) <= access.caller.position || view.journal.read_note(name)) return false;
@@ -55,13 +55,17 @@ bool add_trial_path(FileView& view, const std::string& path, const Access& acces
   return view.journal.read_note(name) && view.trial_paths.insert(path).second;  // The disk may be full.
 }
 
+std::string describe_trial(const FileView& view) {
+  return fmt::format("the standby restarts, because it has seen {}, which the checkpoint records as absent",
+                     view.format_path(*view.trial_paths.begin()));
+}
+
 void check_trial(const FileView& view, Operation operation) {
   if (view.trial_paths.empty() || (operation != Operation::expect_records && operation != Operation::start_execution &&
                                    operation != Operation::list_output_changes)) {
     return;
   }
-  throw RestartError(fmt::format("the standby restarts, because it has seen {}, which the checkpoint records as absent",
-                                 view.format_path(*view.trial_paths.begin())));
+  throw RestartError(describe_trial(view));
 }
 
 void note_removed_original(FileView& view, const FileState& file, std::uint64_t position) {

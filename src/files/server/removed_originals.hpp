@@ -12,6 +12,8 @@ namespace reprise::files {
 /// A fast-forward uses the existing `path`, which its checkpoint records as absent. Returns whether it may see the
 /// file, which makes the process a trial. That holds for one process of a machine.
 bool add_trial_path(FileView& view, const std::string& path, const Access& access);
+/// The reason for the restart of a trial.
+std::string describe_trial(const FileView& view);
 /// Throws RestartError if the process is a trial, and `operation` follows its first fast-forward.
 void check_trial(const FileView& view, Operation operation);
 /// The program removes `file` from its view at `position`.

@@ -156,6 +156,21 @@ void TaskOutputs::keep_store_of_tasks(const std::string& path, std::uint64_t pos
   view_.journal.prepare_sync()();
 }
 
+void TaskOutputs::keep_absent_members(const std::string& path, const std::string& staging_path,
+                                      std::uint64_t position) {
+  const KeptVersion* original = view_.journal.find_version(path, 0);
+  if (!view_.role.is_writer() || original == nullptr || !original->is_changed_by_program ||
+      !read_attributes(path).is_directory())
+    return;
+  editor_.get_real_files().check_epoch();
+  for (const auto& [name, kind] : read_directory(staging_path)) {
+    const std::string member_path = Path(path) / name;
+    keep_absent_members(member_path, Path(staging_path) / name, position);
+    if (!read_attributes(member_path).exists() && !view_.journal.get_versions().contains(member_path))
+      view_.journal.add_version({{}, member_path, 0, position, position});
+  }
+}
+
 bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
   const std::size_t offset = output.path.find("{}");
   if (output.point_count == 0 || offset == std::string::npos) return false;

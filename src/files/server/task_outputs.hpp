@@ -27,6 +27,9 @@ class TaskOutputs {
   /// For rank 0, before the output of the task at `position` gets `path`. Keeps an original store there if a task of
   /// any node or epoch has read it, which is not known at the launch.
   void keep_store_of_tasks(const std::string& path, std::uint64_t position);
+  /// For the same moment. If the program has created the directory `path`, this records that it lacked the members of
+  /// the store at `staging_path`, which a repeat would take for originals.
+  void keep_absent_members(const std::string& path, const std::string& staging_path, std::uint64_t position);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to

@@ -4,6 +4,7 @@ Trigger: separate disks. Only the spare has `restart` and `done`, with which `ma
 `cleared/`, which it removes. Node 0 is lost. In the control, the spare lacks `cleared/`.
 """
 
+from harness.processes import wait_until
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, write_tree
@@ -21,6 +22,8 @@ def check_scenario(scenario: Scenario) -> Verdict:
     write_tree(run.get_working_directory(3), {**kept_files, **({} if scenario.is_control else {"cleared/b": b""})})
     run.start_nodes(["--checkpoint-interval", 1000, "--spares", 1], [program, 100000, *operations])
     run.wait_for_line("pause 1")
+    notes, note_count = "run/file-versions/*/notes/trial-*", 1 if scenario.is_control else 2
+    wait_until(lambda: len(list(run.get_disk(3).glob(notes))) >= note_count, "the follower's look-up of `restart`")
     run.kill_node(0)
     status = run.wait_for_exit()
     lines, files = run.read_lines(), run.read_files(3)

@@ -4,6 +4,7 @@ Trigger: separate disks. The other machines than node 0 have `cleared/` and `sta
 `kept/`, which it only creates. Node 0 is lost. In the control, it has those files too.
 """
 
+from harness.processes import wait_until
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, write_tree
@@ -21,6 +22,8 @@ def check_scenario(scenario: Scenario) -> Verdict:
         write_tree(run.get_working_directory(index), old_files)
     run.start_nodes(["--checkpoint-interval", 1000, "--spares", 1], [program, 100000, *operations])
     run.wait_for_line("pause 1")
+    notes = "run/file-versions/*/notes/removed-*"
+    wait_until(lambda: len(list(run.get_disk(3).glob(notes))) == 5, "the set-up of the spare's follower")
     run.kill_node(0)
     status = run.wait_for_exit()
     files = run.read_files(run.find_coordinator())
