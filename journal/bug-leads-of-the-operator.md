@@ -20,9 +20,12 @@ A model tester listed them for 0.4.0. Another model examined them after the fixe
 | A copy and its original fence each other in a site's etcd | A copy has keys of its own: operator-site-etcd-copy. Two concurrent runs have exact results |
 | `--accept-changed-program` covers later recoveries | Fixed: `AcceptingAChangedProgramDoesNotCoverALaterTakeover` |
 | An extension of a run of 0.3.0 that holds the future of its request | Untried |
-| Slurm on several hosts, a site's etcd with TLS or users, partitions during a resume or a collect | Untried here |
+| Slurm on several hosts, a site's etcd with TLS or users, partitions during a collect | Untried here |
+| A resume ignores `--portable-math` | Refuted: it is refused without `--accept-changed-program`, and applied with it |
+| An unrecompiled program of 0.4.0 fails without a cause; a `--checkpoint-directory` of 0.4.0 on a replaced rank 0 refuses an unchanged restart file; `--resume` waits if that option is omitted; `--or-start-over` refuses a new local directory; big-endian fields are exported as bytes | Reported by a tester of the part `sites`, and untried |
 | `mpirun --enable-recovery` exits with 0 after a failure | Reproduced, with status 3 on every node. The status is Open MPI's. Not fixed |
-| Two rolled-back disks hide a checkpoint; a minority holds all three copies; too few nodes return after an outage | Untried here. Each exceeds the documented fault model |
+| A cut-off minority holds all three copies | Reproduced with 3 of 7 machines during a resume. The others wait and say so, and the result after the heal is exact. Only copies on a majority would avoid the wait |
+| Two rolled-back disks hide a checkpoint; too few nodes return after an outage | Untried here. Each exceeds the documented fault model |
 
 **A run that 0.4.0 has overwritten with one node.** A resume on one node takes the new run. One on three takes the overwritten run, as 0.4.0 does, and moves the
 other's checkpoints to `other-runs/`. The states equal those of a run on three nodes whose node 0 has an old disk, which must resume, so they allow no fix.

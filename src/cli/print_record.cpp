@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -113,6 +114,10 @@ PrintRecord read_print_record(const Path& path) {
   if (std::cmp_less(status.st_size, write.offset)) {
     record.line_count = 0;  // A power loss has cut the file. The lines before the last checkpoint were synced.
   } else if (is_written(write)) {
+    // The lines of that write have no hashes, so a changed command prints them again.
+    if (cluster::LineHashes& lines = record.last_lines;
+        lines.get_end_index() == record.line_count && write.line_count > record.line_count)
+      lines.hashes.resize(write.line_count - lines.first_index);
     record.line_count = write.line_count;
   }
   return record;

@@ -177,6 +177,13 @@ class Scenario:
             timeout_seconds,
         )
 
+    def wait_for_pinned_code(self, run_directory: Path, executable_name: str) -> None:
+        names = {executable_name, "libreprise-audit.so"}
+        wait_until(
+            lambda: names <= {name for _, _, file_names in os.walk(run_directory) for name in file_names},
+            f"the pinned copy of {executable_name}",
+        )
+
     def find_program(self, run_directory: Path | str, rank: int) -> int:
         """Returns the process that the status names for `rank`."""
 

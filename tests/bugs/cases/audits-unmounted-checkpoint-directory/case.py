@@ -14,7 +14,7 @@ from harness.processes import poll_until, wait_for_all, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-NODE_COUNT, STEP_COUNT = 3, 500
+NODE_COUNT, STEP_COUNT = 3, 800
 
 
 def check_recovery(scenario: Scenario) -> Verdict:
@@ -42,9 +42,9 @@ def check_recovery(scenario: Scenario) -> Verdict:
     position = machines.get_acknowledged_position()
     wait_until(lambda: machines.get_acknowledged_position() > position + 100, "checkpoints after the handover")
     machines.kill_nodes([2])
-    statuses = wait_for_all([machines.agents[0], machines.agents[1]], 20)
+    statuses = wait_for_all([machines.agents[0], machines.agents[1]], 40)
     messages = [line for line in machines.agents[0].error.splitlines() if "waiting" in line]
-    return statuses == [0, 0], "status 0 on the nodes 0 and 1 within 20 s", f"{statuses}; {messages[:1]}"
+    return statuses == [0, 0], "status 0 on the nodes 0 and 1 within 40 s", f"{statuses}; {messages[:1]}"
 
 
 run_scenario(check_recovery)

@@ -27,6 +27,7 @@ def check_recovery(scenario: Scenario) -> Verdict:
     command = ["bash", "-c", f"sha256sum model > checksum.txt; ./model {flag_path} || exit"]
     launcher = scenario.start_run("--nodes 2 --workers 1 --standby off", command, directory)
     scenario.wait_for_checkpoint(directory / "run")
+    scenario.wait_for_pinned_code(directory / "run", "model")
     pids = list_process_tree(scenario.find_program(directory / "run", 0))
     if not scenario.is_control:
         shutil.move(rebuilt_program, program)

@@ -9,7 +9,7 @@ import os
 import shutil
 import signal
 
-from harness.processes import list_process_tree, send_signal, wait_until
+from harness.processes import list_process_tree, send_signal
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict, select_outcome
 
@@ -24,8 +24,7 @@ def check_recovery(scenario: Scenario) -> Verdict:
     command = ["bash", "-c", f"./{'model' if scenario.is_control else 'link'} {flag_path} || exit"]
     launcher = scenario.start_run("--nodes 2 --workers 1 --standby off", command, directory)
     scenario.wait_for_checkpoint(directory / "run")
-    wait_until(lambda: list(directory.glob("run/**/pinned-code/**/model")), "the pinned copy")
-    wait_until(lambda: list(directory.glob("run/**/pinned-code/**/libreprise-audit.so")), "the audit library")
+    scenario.wait_for_pinned_code(directory / "run", "model")
     pids = list_process_tree(scenario.find_program(directory / "run", 0))
     shutil.move(rebuilt_program, program)
     send_signal(pids, signal.SIGKILL)
