@@ -112,6 +112,7 @@ void InputRecords::record_link(const FileState& file, std::uint64_t position) {
   if (file.linked_path.empty() || target == own_records_.end() || !target->second.is_read() ||
       !link_targets_.try_emplace(key, file.first_path).second)
     return;
+  if (is_resume_ && accepted_paths_.contains(file.first_path)) known_records_.erase(key);
   add_own_record(key,
                  {.present_position = position, .read_position = position, .fingerprint = target->second.fingerprint});
 }
