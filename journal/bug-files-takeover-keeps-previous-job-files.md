@@ -20,7 +20,7 @@ entries-trial-follower-hangs-takeover, found by a model tester of the part `entr
 **Cost.** A symbolic link for each removed original, in runs on several machines. A trial costs one more set-up, and one more recovery if the
 spare gets a rank before the second checkpoint.
 
-**What remains.** A spare notes nothing if it gets rank 0 before its follower has done the set-up,
+**What remains.** A spare notes nothing if it gets rank 0 before its follower has done the set-up (files-early-spare-keeps-previous-job-files),
 under `--standby off`, after `--resume`, outside the working directory, or for a path that the program
 first uses after the first checkpoint.
 
