@@ -6,10 +6,14 @@ Case: sites-copy-hangs-concurrent-original. Found by a model tester of the part 
 
 **Cause.** With the run directories on another file system, both use the journal in the working directory. The copy claimed a later epoch there, which fences the original.
 
-**Fix.** A resuming launcher locks that journal. If the lock is held, it continues with a fork, made of hard links, whose name follows from the path of its run directory.
+**Fix.** A resuming launcher locks that journal. If the lock is held, it continues with a fork, made of hard links.
+The run directory records its name, and a file in the working directory repeats that for nodes with an empty disk.
 
 **Failed attempt.** Forking for every copy. The original then lost the outputs that the copy had replaced (operator-run-directory-copy-loses-versions).
 
-**Not covered.** `reprise node`, whose nodes may have different run directories and would not agree on a fork; a file system without locks.
+**Second failed attempt.** Naming the fork by the path of the run directory alone. A later copy at that path took the stale fork, and repeated file operations
+(quorums-new-copy-uses-stale-fork, found by a model tester of the part `quorums`).
 
-**Cost.** If the original is the one that forks, or a forked run directory is moved, `--overwrite` leaves the earlier journal.
+**Not covered.** `reprise node`, whose nodes may have different run directories: it neither forks, nor removes the stale file of a deleted copy; a file system without locks.
+
+**Cost.** If the original is the one that forks, `--overwrite` leaves the earlier journal.

@@ -66,16 +66,18 @@ std::string get_move_note_name(const std::string& path, const std::string& moved
   return fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
 }
 
-/// It depends only on the paths, so a node with an empty run directory finds it too.
-Path get_fork_path(const Path& home_directory, const Path& working_directory) {
+/// The file that repeats the home's fork record, for nodes whose run directory lacks it. Its path is also the prefix of
+/// the forks that were made for this home.
+Path get_fork_pointer(const Path& home_directory, const Path& working_directory) {
   const std::string& home = home_directory.native();
   return working_directory / fmt::format("{}files-{:016x}", hidden_name_prefix, XXH3_64bits(home.data(), home.size()));
 }
 
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
-  if (Path name; std::ifstream(home_directory / fork_record_name) >> name) return working_directory / name.filename();
-  if (std::error_code error; exists(get_fork_path(home_directory, working_directory), error))
-    return get_fork_path(home_directory, working_directory);
+  for (const Path& path : {home_directory / fork_record_name, get_fork_pointer(home_directory, working_directory)}) {
+    if (Path name; !belongs_to_other_user(path) && std::ifstream(path) >> name)
+      return working_directory / name.filename();
+  }
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
 
@@ -119,7 +121,9 @@ void update_location(const Path& home_directory, const Path& working_directory) 
       remove_all(home_directory / markers_name, error);
       // Without a fork, a journal that is in the working directory itself remains the original's.
       if (is_same_case && !exists(home_directory / entries_name, error) &&
-          get_link_path(home_directory, working_directory) != get_fork_path(home_directory, working_directory))
+          !get_link_path(home_directory, working_directory)
+               .native()
+               .starts_with(get_fork_pointer(home_directory, working_directory).native()))
         return;
     }
   }
@@ -747,22 +751,23 @@ std::function<void()> VersionJournal::prepare_sync() {
 std::vector<Descriptor> lock_journals(const Path& parent_directory, const Path& working_directory) {
   std::vector<Descriptor> locks;
   for (const Path& home_directory : list_paths(parent_directory)) {
-    const Path source = get_link_path(home_directory, working_directory);
+    const Path pointer = get_fork_pointer(home_directory, working_directory);
+    std::error_code ignored;
+    remove(pointer, ignored);  // An earlier run directory may have had this path.
+    Path source = get_link_path(home_directory, working_directory);
     if (exists(home_directory / entries_name)) continue;
     if (!are_on_same_mount(home_directory / entries_name, source)) mkdir(source.c_str(), 0700);
     if (!is_directory(symlink_status(source)) || belongs_to_other_user(source)) continue;
     std::optional<Descriptor> lock = lock_journal(source);
-    const Path fork_path = get_fork_path(home_directory, working_directory);
-    // The name of a fork must follow a move of its home.
-    if (source != fork_path && (!lock || exists(home_directory / fork_record_name))) {
-      const Path temporary_path = Path(fork_path) += "-new";
-      for (const Path& path : {fork_path, temporary_path}) remove_all(path);
-      duplicate_journal(source, temporary_path);
-      rename(temporary_path, fork_path);
+    if (!lock) {
+      const Path fork_path = fmt::format("{}-{:08x}", pointer.string(), std::random_device()());
+      duplicate_journal(std::exchange(source, fork_path), fork_path);
       sync_path(working_directory);
       write_file_atomically(get_system_disk(), home_directory / fork_record_name, fork_path.filename().string());
       lock = lock_journal(fork_path);
     }
+    if (exists(home_directory / fork_record_name))
+      write_file_atomically(get_system_disk(), pointer, source.filename().string());
     if (lock) locks.push_back(std::move(*lock));
   }
   return locks;
@@ -792,6 +797,7 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
       const bool is_of_other_home =
           is_symlink(link, error) && exists(link, error) && !equivalent(link, home_directory, error);
       if (!location.working_directory.empty() && !is_of_other_home) remove_all(link, error);
+      remove(get_fork_pointer(home_directory, location.working_directory), error);
     }
     remove_all(home_directory, error);
   }
