@@ -10,3 +10,6 @@ Case: workflows-takeover-loses-linked-member-output. Found by a model tester of 
 
 **Cost.** Once the program has created a symbolic link, each node resolves all points of an index launch with outputs. While one follows such a link, each task makes
 one more request.
+
+**A regression** (listings-refused-launch-redirects-outputs; a model tester of the part `listings`). The resolved paths of a refused launch stayed, and the next
+launch had the same positions. Each declaration now erases the paths from its position on.

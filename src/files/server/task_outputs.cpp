@@ -59,6 +59,8 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
                            is_predicated};
   const std::string first_path = format_point_path(path, point_count, 0);
+  // A refused launch has had the same positions.
+  point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
   check_enclosing_stores(output);
   fetch_enclosing_stores(first_path);
   bool is_visible = false;
@@ -181,7 +183,9 @@ bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
   const auto has_point = [&](const auto& entries) {
     return entries.lower_bound(prefix + '0') != entries.lower_bound(prefix + char{'9' + 1});
   };
-  return has_point(view_.usages) || has_point(view_.changes) || view_.is_listed(directory);
+  // The journal has the uses of earlier epochs.
+  return has_point(view_.usages) || has_point(view_.changes) || has_point(view_.journal.get_versions()) ||
+         view_.is_listed(directory);
 }
 
 void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {
