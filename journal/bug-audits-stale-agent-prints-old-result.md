@@ -9,6 +9,9 @@ Cases: audits-stale-agent-prints-old-result, audits-stale-agent-ends-extended-ru
 **Fix.** `RunHistory::command_change_epoch` names the first epoch of the latest command that followed an outcome or had other arguments. An agent that has run since
 before it exits with status 143 when it gets an epoch's start or a member's state.
 
+**Mistake of the first fix.** It took every command with `--accept-changed-program` for another one, so a survivor left a repeated command
+(quorums-survivor-exits-after-repeated-command, found by a model tester of the part `quorums`). The saved hash now covers the arguments and that option.
+
 **Rejected.** An exit after every later command. Machines that reboot and repeat their command with `--resume` would lose a survivor for no reason.
 
 **Not covered.** The old command was killed, and either only the environment differs, or its agent takes part in the new command's first election.

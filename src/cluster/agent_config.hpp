@@ -56,6 +56,7 @@ struct AgentConfig {
   bool is_math_portable = false;                  ///< The user has disabled the math library's FMA variants.
   bool has_fma = true;                            ///< The math library would use them on this machine.
   std::uint64_t command_hash = 0;                 ///< See hash_command().
+  std::uint64_t argument_hash = 0;                ///< Of the arguments and `is_changed_program_accepted`.
   std::deque<std::uint64_t> stopped_line_hashes;  ///< From cli::read_stopped_line_hashes(), without a launcher.
   std::uint32_t task_thread_count = 1;            ///< The program's OMP_NUM_THREADS.
   bool should_wait_for_debugger = false;

@@ -329,7 +329,7 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     return run.has_member(promise) && promise.state.history.first_epoch == quorum.history.first_epoch;
   };
   const auto has_equal_command = [&](const ProbeResponse& promise) {
-    return is_of_command(promise) && config.command_hash != 0 && promise.state.command_hash == config.command_hash;
+    return is_of_command(promise) && promise.state.command_hash == config.argument_hash;
   };
   const auto has_outcome = [&](const ProbeResponse& promise) {
     return is_of_command(promise) && promise.state.has_command_ended();

@@ -130,7 +130,7 @@ struct NodeState {
   LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
   std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
   CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
-  std::optional<std::uint64_t> command_hash{};  ///< Of the `reprise node` that took part in `last_epoch`.
+  std::optional<std::uint64_t> command_hash{};  ///< The `argument_hash` of the `reprise node` in `last_epoch`.
   std::optional<bool> are_outputs_local{};      ///< In `last_epoch`. Empty up to version 0.4.0.
 
   /// Whether the agent has received the outcome of the command that ran `last_epoch`.

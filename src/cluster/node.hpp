@@ -60,7 +60,7 @@ class Node {
   /// found, since that may come from the one disk on which a backup was not restored.
   std::optional<NodeState> fallback_state;
   /// This agent repeats the command of one that has crashed.
-  const bool is_repeated_command = config.has_crashed && state.command_hash == config.command_hash;
+  const bool is_repeated_command = config.has_crashed && state.command_hash == config.argument_hash;
   bool is_current = false;                     ///< See ProbeResponse::is_current.
   bool is_restart = config.is_restart;         ///< This agent has started within a run, which then needs no `--resume`.
   std::string command_id = config.command_id;  ///< Of the command that is in progress, if this agent knows it.

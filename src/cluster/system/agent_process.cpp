@@ -48,6 +48,7 @@ void write_exit_marker(const AgentConfig& agent) {
 AgentConfig complete_config(const ProcessConfig& config) {
   AgentConfig agent = config.agent;
   agent.command_hash = hash_command(config.command, agent.is_changed_program_accepted);
+  agent.argument_hash = hash_command(config.command, false) + (agent.is_changed_program_accepted ? 1 : 0);
   agent.has_fma = !is_math_portable();
   std::error_code ignored;
   agent.has_crashed = !remove(Path(agent.directory) / exit_marker_name, ignored) && !agent.has_launcher;
