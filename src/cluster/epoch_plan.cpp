@@ -65,8 +65,8 @@ bool has_intact_machines(const AgentConfig& config, const ProbeResponses& respon
 /// machines are damaged.
 template <class Predicate>
 bool has_intact_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
-                       std::size_t damaged_count) {
-  if (!has_intact_machines(config, responses, is_voter, damaged_count)) return false;
+                       std::size_t damaged_count, bool may_continue_run = true) {
+  if (may_continue_run && !has_intact_machines(config, responses, is_voter, damaged_count)) return false;
   std::size_t intact_count = 0;
   bool has_node_zero = false;
   for (const auto& [node, response] : responses) {  // Node 0 is first, so its loss is the case that counts.
@@ -376,7 +376,7 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
                               has_any(responses, &ProbeResponse::is_resume));
   const auto tolerates_damage = [&](std::size_t damaged_count) {
     const auto is_voter = [&](const ProbeResponse& response) { return is_first_start || run.has_member(response); };
-    return has_intact_quorum(config, responses, is_voter, damaged_count);
+    return has_intact_quorum(config, responses, is_voter, damaged_count, !is_first_start);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
   if (may_discard_live_run(config, responses)) return false;

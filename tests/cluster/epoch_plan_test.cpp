@@ -124,6 +124,14 @@ TEST(EpochPlan, TheNodesOfAMachineHaveOneDiskThatMayBeRolledBack) {
   EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 6}), 30s));
 }
 
+TEST(EpochPlan, AFirstStartDoesNotWaitForASmallMachine) {
+  AgentConfig config = create_config(9, 0);
+  for (NodeId id = 0; id < 9; ++id) config.nodes[id].host = std::to_string(id / 4);
+  ProbeResponses empty_disks;
+  for (NodeId id = 0; id < 8; ++id) empty_disks[id] = {};
+  EXPECT_TRUE(can_form_epoch(config, empty_disks, 30s));
+}
+
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
   const AgentConfig config = create_config(4, 2);
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, create_members(config, {0, 2, 3, 4, 5})));
