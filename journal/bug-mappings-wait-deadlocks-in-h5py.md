@@ -5,11 +5,12 @@ Case: mappings-wait-deadlocks-in-h5py. Found by a model tester of the part `mapp
 **Cause.** `main` held the lock of h5py, which the tasks on other workers needed. Only a
 [synchronous launch](bug-launches-synchronous-launch-deadlocks-in-h5py.md) detected that.
 
-**Partial fix.** The run restarts with one worker if the issuing thread is in the runtime, and all tasks and all other threads of the program wait in a
+**Fix.** The run restarts with one worker if the issuing thread is in the runtime, and all tasks and all other threads of the program wait in a
 private futex with no timeout, for two samples. A task that waits for a busy pool does not meet that condition.
 
 **Cost.** A thread that samples the running tasks once a second.
 
 **Not covered.** A program with a further thread that sleeps or reads still hangs, since that thread might release the lock.
 
-**Open.** The case still hung in 2 of 21 runs under load. The cause is unknown.
+**A mistake of the first fix.** The case hung in 2 of 21 runs. A Python task waited for its turn behind the blocked one, in a timed lock, which
+counted as progress. Such a lock is now ignored.

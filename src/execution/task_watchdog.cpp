@@ -155,8 +155,9 @@ std::vector<BlockedTask> list_blocked_tasks() {
 
 std::optional<std::string> sample_blocked_threads() {
   std::set<pid_t> idle_ids;
+  std::set<pid_t> task_ids;
   for (const std::scoped_lock lock(get_registry().mutex); const WatchedThread& thread : get_registry().threads) {
-    if (load_atomically(thread.task->type) == nullptr) idle_ids.insert(thread.id);
+    (load_atomically(thread.task->type) == nullptr ? idle_ids : task_ids).insert(thread.id);
   }
   std::string sample;
   std::error_code error;
@@ -164,6 +165,9 @@ std::optional<std::string> sample_blocked_threads() {
     const pid_t id = std::stoi(entry->path().filename());
     if (idle_ids.contains(id)) continue;
     const std::optional<FutexCall> call = read_futex_call(id);
+    // A contended mutex of glibc has this state. A Python task repeats a timed lock until its turn comes.
+    constexpr unsigned long contended_state = 2;
+    if (call && call->timeout_address != 0 && call->value == contended_state && task_ids.contains(id)) continue;
     if (!call || call->timeout_address != 0 || (call->operation & FUTEX_PRIVATE_FLAG) == 0) return std::nullopt;
     std::ifstream status(entry->path() / "status");
     for (std::string line; std::getline(status, line);) {

@@ -32,6 +32,7 @@ struct BlockedTask {
 /// Thread-safe.
 std::vector<BlockedTask> list_blocked_tasks();
 /// Returns nothing unless all tasks and all unregistered threads wait, with no timeout, for a thread of this process.
+/// A task's timed lock of a mutex is ignored.
 /// Two results are equal only if none of them has run in between. Thread-safe.
 std::optional<std::string> sample_blocked_threads();
 
