@@ -57,21 +57,27 @@ class ResumeCommandTest : public ::testing::Test {
   }
 
   void expect_identical_resume(const Arguments& options, const Arguments& program, const Arguments& reference_program,
-                               std::uint64_t position) {
+                               std::uint64_t position, std::uint64_t fallback_position = 0) {
     ASSERT_GT(position, 0);
     const RunResult result = run_reprise(concatenate(options, {"--resume"}), program);
     EXPECT_EQ(result.parse_summary().at("checksum"),
               run_reprise({"--sequential"}, reference_program).parse_summary().at("checksum"));
-    EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), position);
+    EXPECT_THAT(result.report.at("recoveries").at(0).at("resumed_position").get<std::uint64_t>(),
+                ::testing::AnyOf(position, fallback_position != 0 ? fallback_position : position));
   }
 
-  /// A longer run does not match the final checkpoint, so it continues from the one before that.
+  /// A longer run does not match the final checkpoint, so it continues from the one before that. An automatic one
+  /// after the last task may lie among the final reads, and then does not match either.
   void expect_identical_resume(const Arguments& options, const Arguments& program) {
     cluster::AgentConfig config;
     config.directory = directory / "run/node-0";
     const CommitRecord record = cluster::load_state(get_system_disk(), config).checkpoint.value().get_record();
     EXPECT_EQ(record.id.kind, CheckpointKind::final);
-    expect_identical_resume(options, program, program, record.retained.at(0).task_count);
+    const CheckpointId& previous = record.retained.at(0);
+    const bool may_follow_reads =
+        previous.kind == CheckpointKind::automatic && previous.task_count == record.id.task_count;
+    expect_identical_resume(options, program, program, previous.task_count,
+                            may_follow_reads ? record.retained.at(1).task_count : 0);
   }
 
   void expect_refused_resume(const Arguments& program) {
