@@ -259,7 +259,8 @@ TEST_F(FilesTest, ARedirectionOfAWrapperContinuesAfterARecovery) {
       EXPECT_EQ(read_file(directory / "log"), "1\n2\n3\n") << script << " in " << parent;
     }
   }
-  EXPECT_EQ(run_shell("ls -A | wc -l"), "2\n");  // --overwrite has removed the earlier journal.
+  // --overwrite has removed the earlier journal.
+  EXPECT_EQ(run_shell("ls -A | wc -l"), "2\n") << run_shell("ls -AlR");
   remove_all(memory_directory);
 }
 
