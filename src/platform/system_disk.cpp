@@ -180,8 +180,8 @@ class SystemDisk final : public Disk {
 }  // namespace
 
 Disk& get_system_disk() {
-  static SystemDisk disk;
-  return disk;
+  static auto* const disk = new SystemDisk;  // Threads use it while static objects are destroyed.
+  return *disk;
 }
 
 }  // namespace reprise

@@ -256,8 +256,8 @@ class SystemNetwork final : public Network {
 }  // namespace
 
 Network& get_system_network() {
-  static SystemNetwork network;
-  return network;
+  static auto* const network = new SystemNetwork;  // Threads use it while static objects are destroyed.
+  return *network;
 }
 
 }  // namespace reprise

@@ -64,8 +64,8 @@ class SystemPlatform final : public Platform {
 }  // namespace
 
 Platform& get_system_platform() {
-  static SystemPlatform platform;
-  return platform;
+  static auto* const platform = new SystemPlatform;  // Threads use it while static objects are destroyed.
+  return *platform;
 }
 
 }  // namespace reprise
