@@ -25,3 +25,5 @@ file that a task changes without declaring it is no input, so neither is compare
 **Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that arrived during the epoch; a file that was absent and now exists; a power loss, since the log is not synced.
 
 **Cost.** One `write` for each input. A recovery after such an edit now stops even if the edit does not affect the result.
+
+**Open case.** limits-recovery-finds-added-file, for a file that was absent and now exists.

@@ -18,3 +18,5 @@ entries-mode-marker-in-archive, found by a model tester of the part `entries`.
 
 **What remains.** A program that is started without `reprise` has no file server. A mode is not noticed if the task sets it under another name and then
 renames the file.
+
+**Open case.** limits-default-mode-before-rename, for a mode that is set before a rename.

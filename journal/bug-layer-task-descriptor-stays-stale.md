@@ -27,3 +27,5 @@ A task that needs another snapshot now waits, for at most 50 ms, until the descr
 unrelated later task move them.
 
 **Not covered.** A file that tasks opened before `main` first wrote to it.
+
+**Open case.** limits-kept-descriptor-after-removal, for a read after the file's removal, which gets the previous snapshot.

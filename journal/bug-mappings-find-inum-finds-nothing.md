@@ -17,3 +17,5 @@ paths in system directories, sets that flag too. The layer now clears it.
 **Rejected.** Real numbers: other nodes show an output through a placeholder, whose inode does not exist at the time of the listing.
 
 **Not covered.** Other users of `d_ino`, such as Python's `DirEntry.inode()`, still get the hash.
+
+**Open case.** limits-entry-inode-differs, for `DirEntry.inode()`.

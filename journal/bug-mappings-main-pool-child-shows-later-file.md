@@ -18,3 +18,5 @@ by a whole task, and restarted a run whose task waited for a thread of its own. 
 
 **Not covered.** A task that itself writes to the pipe of a child of `main`, that computes or polls while the pool works, or that runs while
 a task has a thread.
+
+**Open case.** limits-task-uses-child-of-main, for a task that writes to such a pipe.

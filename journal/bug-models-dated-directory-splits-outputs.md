@@ -27,3 +27,5 @@ overwrite results. Copying the earlier outputs at each resume, whose volume has 
 
 **Not covered.** If the nodes need one directory and their tasks have left files in their own, the run stops. Tasks that create equal names only later, or
 remove them, collide as in a directory with a fixed name. Nodes that do not share the journal; two such names in one path; a later rename of the directory's parent, which ends the alias.
+
+**Open case.** limits-extension-lacks-earlier-outputs, for an extension, whose new directory has only its own outputs.

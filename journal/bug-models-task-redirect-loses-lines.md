@@ -18,3 +18,4 @@
   Case: times-main-redirect-takes-task-lines.
 - Regression of that, found by a model tester of the part `entries`: Another thread's own redirection captured nothing while a task redirected.
   Such a thread now follows its own redirection, or else the latest of any thread. Case: entries-thread-redirect-ignored.
+- Open case: limits-task-assigns-stdout, for an assignment to `sys.stdout`.

@@ -17,3 +17,5 @@ node. `REPRISE_DIRECT_PATHS` restores that.
 
 **Not covered.** A FIFO that existed before the run is still shared, since its other end is usually outside the run. Sockets stay real,
 because `connect` is not intercepted.
+
+**Open case.** limits-existing-fifo-is-shared, for a FIFO that existed before the run.

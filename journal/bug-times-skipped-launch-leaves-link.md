@@ -14,3 +14,5 @@ that skipped tasks have left in place by copies.
 **Cost.** That copy, and one request for an `fstat` of an output that has a second link.
 
 **What remains.** After the run, a renamed output still has a link in the run directory. A task's `fstat` shows the real count.
+
+**Open case.** limits-gzip-refuses-renamed-output, for the link that remains after the run.
