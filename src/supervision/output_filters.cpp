@@ -13,6 +13,7 @@ namespace reprise {
 namespace {
 
 constexpr Duration scan_interval = std::chrono::milliseconds(2);
+constexpr Duration resume_timeout = std::chrono::seconds(30);
 /// A filter that is not blocked in read() may be between two child processes.
 constexpr int required_idle_scan_count = 4;
 
@@ -32,6 +33,14 @@ int count_unread_bytes(const ProcessDescriptor& input) {
   return byte_count;
 }
 
+/// A process in a request to the file server counts as running. A request may begin or end while its threads are read.
+ThreadActivity read_filter_activity(pid_t pid) {
+  const bool was_waiting_for_server = is_waiting_for_server(pid);
+  ThreadActivity activity = read_thread_activity(pid);
+  activity.is_running = activity.is_running || was_waiting_for_server || is_waiting_for_server(pid);
+  return activity;
+}
+
 /// An idle stage writes nothing more, so the order of the checks leaves no line unseen. Adds to `state`.
 FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterState state = {}) {
   for (const FilterStage& stage : stages) {
@@ -40,15 +49,15 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterStat
     bool is_reading = false;
     bool are_all_waiting = true;  // `xargs` keeps the lines that it has read while it waits for a command.
     for (const pid_t reader : stage.readers) {
-      const ThreadActivity activity = read_thread_activity(reader);
-      state.is_busy |= activity.is_running || (S_ISREG(stage.input.mode) && is_waiting_for_server(reader));
+      const ThreadActivity activity = read_filter_activity(reader);
+      state.is_busy |= activity.is_running;
       state.written_bytes += read_written_bytes(reader);
       has_timer |= activity.has_timer;
       is_reading |= activity.is_reading_pipe;
       // A reader may be blocked on a pipe from its child, and not on its input. This process may be such a child.
       for (const pid_t pid : list_process_tree(reader, getpid())) {
         if (pid == reader || pid == getpid() || read_process_status(pid).state == 'Z') continue;
-        const ThreadActivity child_activity = read_thread_activity(pid);
+        const ThreadActivity child_activity = read_filter_activity(pid);
         state.is_busy |= child_activity.is_running || (child_activity.has_timer && S_ISFIFO(stage.input.mode));
         state.is_all_reading = false;
       }
@@ -174,7 +183,7 @@ bool wait_for_file_follower(pid_t command_pid) {
 
 void wait_for_late_follower(pid_t command_pid) {
   Clock& clock = get_system_clock();
-  Duration deadline = clock.get_time() + std::chrono::seconds(30);
+  Duration deadline = clock.get_time() + resume_timeout;
   for (int idle_count = 0; idle_count < required_idle_scan_count && clock.get_time() < deadline;
        clock.sleep_for(scan_interval)) {
     const std::vector<pid_t> pids = list_other_processes(command_pid);
@@ -186,9 +195,11 @@ void wait_for_late_follower(pid_t command_pid) {
   }
 }
 
-bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
+bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor, bool is_resuming) {
   Clock& clock = get_system_clock();
+  if (is_resuming) timeout_ = max_timeout;
   Duration progress_time = clock.get_time();
+  Duration read_time = progress_time;
   int unread_bytes = 0;
   std::uint64_t written_bytes = 0;
   for (int idle_count = 0, reading_count = 0;; clock.sleep_for(scan_interval)) {
@@ -200,15 +211,19 @@ bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
     const FilterState output_state = read_filter_state(stages);
     const FilterState state = read_filter_state(other_stages, output_state);
     // One scan is not atomic: `xargs` may read a pipe of a child, which has ended before it is listed.
-    if (std::exchange(written_bytes, state.written_bytes) != state.written_bytes) idle_count = 0;
+    const bool has_written = std::exchange(written_bytes, state.written_bytes) != state.written_bytes;
+    if (has_written) idle_count = 0;
     idle_count = state.is_busy ? 0 : idle_count + 1;
     reading_count = idle_count != 0 && output_state.is_all_reading ? std::min(reading_count + 1, idle_count) : 0;
     if (idle_count >= required_idle_scan_count || (state.is_all_reading && reading_count >= 2)) {
       timeout_ = max_timeout;
       return reading_count < 2 || std::ranges::any_of(stages, is_holding_lines);
     }
-    if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = clock.get_time();
-    if (clock.get_time() - progress_time < timeout_) continue;
+    const Duration now = clock.get_time();
+    if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = read_time = now;
+    // A filter may read all lines of a fast-forward at once. Then only its writes show that it makes progress.
+    if (is_resuming && has_written && now - read_time < resume_timeout) progress_time = now;
+    if (now - progress_time < timeout_) continue;
     timeout_ = std::max(timeout_ / 2, max_timeout / 32);
     return !stages.empty();
   }

@@ -36,8 +36,8 @@ class FilterDrainer {
 
   /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
   /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter of descriptor 1 is known to hold
-  /// lines back nevertheless.
-  bool drain_filters(pid_t command_pid, int output_descriptor);
+  /// lines back nevertheless. With `is_resuming`, a filter that writes is waited for until 30 s after its last read.
+  bool drain_filters(pid_t command_pid, int output_descriptor, bool is_resuming);
   /// Whether the last drain_filters() has found that descriptor 1 is a regular file with a reader.
   [[nodiscard]] bool is_file_followed() const { return is_file_followed_; }
 

@@ -196,10 +196,11 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::cout.flush();
     std::fflush(stdout);
     // The first such mark ends the fast-forward. A follower that starts after it would omit or repeat lines.
+    const bool is_resuming = position != start_mark_position && std::exchange(is_resuming_, false);
     if (position != start_mark_position && std::exchange(config_.is_output_followed, false) && is_output_redirected())
       wait_for_late_follower(config_.command_pid);
     // The mark would overtake the lines that are still in a filter.
-    const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor);
+    const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor, is_resuming);
     std::string suffix;
     if (is_output_redirected()) {
       // The filter has not seen the lines that a jump has skipped.
@@ -225,6 +226,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     if (!command_thread_) read_commands([](const ProgramCommand&) {});
     command_thread_.reset();
     if (!timer_) timer_ = std::make_shared<ProgramTimer>(get_system_clock(), config_.start_time);
+    is_resuming_ = !config_.resume_record.empty();
     return config_;
   }
 
@@ -268,6 +270,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   std::mutex mutex_;
   std::unique_ptr<Thread> command_thread_;
   FilterDrainer filter_drainer_;
+  bool is_resuming_ = false;
   bool is_watching_tasks_ = false;
 };
 
