@@ -25,3 +25,6 @@ the issuing thread reported its end, which a dependent task could precede. Each 
 
 **Not covered.** A task's `umask` still applies to the whole process. Its direct system calls and socket addresses start in the
 directory of the process.
+
+**Tasks that end out of order** (finals-main-follows-earlier-chdir, a regression, and finals-later-chdir-moves-earlier-task; a model tester of the part `finals`).
+The process followed tasks in the order of their ends. It now ignores a task that precedes the last one that it has followed, and earlier tasks keep their directory.

@@ -19,3 +19,5 @@
 - Regression of that, found by a model tester of the part `entries`: Another thread's own redirection captured nothing while a task redirected.
   Such a thread now follows its own redirection, or else the latest of any thread. Case: entries-thread-redirect-ignored.
 - Open case: limits-task-assigns-stdout, for an assignment to `sys.stdout`.
+- Open, from a model tester of the part `finals`: So a task's thread follows a later redirection of `main`, as on 3920f81. An exact fix must know who
+  has started a thread, and none was attempted. finals-main-redirect-takes-task-thread-lines is expected to fail.

@@ -74,8 +74,8 @@ class ResumeCommandTest : public ::testing::Test {
     const CommitRecord record = cluster::load_state(get_system_disk(), config).checkpoint.value().get_record();
     EXPECT_EQ(record.id.kind, CheckpointKind::final);
     const CheckpointId& previous = record.retained.at(0);
-    const bool may_follow_reads =
-        previous.kind == CheckpointKind::automatic && previous.task_count == record.id.task_count;
+    const bool may_follow_reads = record.retained.size() > 1 && previous.kind == CheckpointKind::automatic &&
+                                  previous.task_count == record.id.task_count;
     expect_identical_resume(options, program, program, previous.task_count,
                             may_follow_reads ? record.retained.at(1).task_count : 0);
   }

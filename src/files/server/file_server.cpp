@@ -396,6 +396,7 @@ FileReply FileServer::release_task_directory(const Request& request) {
   if (directory.get() < 0) return {};
   if (contexts_.find_directory_change(max_position, read_directory_path(request.pid, AT_FDCWD)) > request.value)
     throw LaunchConflictError(directory_conflict_message);
+  contexts_.add_context({request.value, read_directory_path(request.pid, AT_FDCWD), read_umask(request.pid)});
   return {.text = std::filesystem::read_symlink(get_descriptor_path(directory))};
 }
 

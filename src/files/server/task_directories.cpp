@@ -25,7 +25,9 @@ bool TaskDirectories::is_ambiguous(const Caller& caller) const {
 
 Descriptor TaskDirectories::release_task(std::uint64_t position) {
   auto entry = entries_.extract(position);
-  return entry.empty() || entry.mapped().has_returned ? Descriptor() : std::move(entry.mapped().directory);
+  if (entry.empty() || entry.mapped().has_returned || position < last_move_position_) return Descriptor();
+  last_move_position_ = position;
+  return std::move(entry.mapped().directory);
 }
 
 }  // namespace reprise::files

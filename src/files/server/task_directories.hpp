@@ -18,7 +18,8 @@ class TaskDirectories {
   [[nodiscard]] const Descriptor* find_directory(const Caller& caller) const;
   /// Whether the thread `caller` may be working for such a task, other than its own.
   [[nodiscard]] bool is_ambiguous(const Caller& caller) const;
-  /// The task at `position` has ended. Returns its last directory, unless that is the one in which it started.
+  /// The task at `position` has ended. Returns its last directory, unless that is the one in which it started,
+  /// or a later task has moved the process.
   Descriptor release_task(std::uint64_t position);
 
  private:
@@ -29,6 +30,7 @@ class TaskDirectories {
   };
 
   std::map<std::uint64_t, Entry> entries_;  ///< By the position of the task.
+  std::uint64_t last_move_position_ = 0;
 };
 
 }  // namespace reprise::files

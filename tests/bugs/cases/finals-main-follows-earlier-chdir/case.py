@@ -1,0 +1,17 @@
+"""Bug: After two tasks have called `chdir`, `main` is in the directory of the earlier one (status 0).
+
+Trigger: the later task ends first. Control: `main` waits between the launches.
+"""
+
+from harness.scenario import PYTHON, Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def compare_results(scenario: Scenario) -> Verdict:
+    command = [PYTHON, scenario.copy_source("model.py"), "control" if scenario.is_control else "trigger"]
+    expected = scenario.run_sequential(command)
+    actual = scenario.complete_run("--nodes 1 --workers 3", command, scenario.create_directory("parallel"))
+    return actual.result == expected.result, expected.describe_result(), actual.describe_result()
+
+
+run_scenario(compare_results)
