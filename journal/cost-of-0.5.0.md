@@ -11,3 +11,16 @@ worker and default checkpoints. All checksums were equal.
 
 The cause of the last row was not isolated. Nothing was measured on separate machines. The costs of single fixes, such as those of writes
 outside tasks, are in their `bug-*.md` files.
+
+## With the later fixes
+
+3920f81 and c716b71 ran in the same way, on a host whose speed varied by a third. All checksums were equal.
+
+| Run | 0.4.0, steps/s | With the fixes | Ratio of the medians |
+| --- | --- | --- | --- |
+| `coastal` | 269, 304, 212 | 294, 322, 237 | 1.09, within the noise |
+| `dunmere` | 4.00, 4.05, 3.95 | 4.03, 3.97, 3.96 | 0.99 |
+| `dunmere` with empty tasks | 46.9, 50.2, 43.9 | 45.6, 33.6, 33.3 | 0.72 |
+| The same, repeated because of that | 53.0, 55.1, 49.8, 35.0, 40.6, 40.9 | 54.4, 53.3, 38.3, 35.5, 38.6, 52.2 | 1.00 |
+
+The slow runs of the repeat hit both versions, so the third row is probably noise. These runs cannot show a loss of a few percent.
