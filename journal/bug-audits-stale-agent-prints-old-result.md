@@ -14,6 +14,6 @@ before it exits with status 143 when it gets an epoch's start or a member's stat
 
 **Rejected.** An exit after every later command. Machines that reboot and repeat their command with `--resume` would lose a survivor for no reason.
 
-**Not covered.** The old command was killed, and either only the environment differs, or its agent takes part in the new command's first election.
+**Not covered.** The old command was killed, and only the environment differs. [A later fix](bug-commands-survivor-keeps-old-arguments.md) covers the new command's first election.
 
 **Cost.** One member in the agents' state. After a stop, such a node must be started again even if the arguments are equal.

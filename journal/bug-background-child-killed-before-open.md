@@ -8,6 +8,6 @@
 - Cost: A script that leaves a monitor loop or a watchdog running ends 30 s later.
 - Rejected: Ending a process at its second sleep. `for i in 1 2 3; do sleep 1; ...; done` looks like a monitor until it ends.
 - Remainder: A child that sleeps or computes for more than 30 s before it opens its file cannot be told from one that never ends. Nor can one
-  that waits in `poll` or for a lock, as `tail -f` and daemons do.
+  that waits without a timeout, as `tail -f` and daemons do. [Other waits](bug-background-child-killed-in-poll.md) count as a sleep.
 
-The case background-child-killed-in-poll shows the remainder, and is expected to fail.
+The case background-child-killed-after-timeout shows the remainder, and is expected to fail.

@@ -35,5 +35,5 @@ ordered the read by a `stat` has that recovery too, since its versions were not 
 One flag for the run is simpler than a set of task types, each of which would cost a recovery. A note in the journal
 would not reach separate disks, so the flag travels in the run's history.
 
-Open: until the flag is set, a task's listing includes the outputs of skipped launches. With `--output-location local`
+Open: [a task's listing](bug-adapters-task-lists-skipped-output.md) can have the outputs of skipped launches. With `--output-location local`
 or outside the working directory, a task on another machine reads a leftover file of the same name.

@@ -15,6 +15,12 @@ open. A file that is still open is an error where it is copied. On a shared file
 
 **Cost.** A listing of the process's descriptors for each output file.
 
-**What remains.** The runtime cannot flush an HDF5 file that outlives its task, a `std::wofstream`, or a `std::ofstream` that is linked statically
+**HDF5.** If the file is still open, the runtime also calls `H5Fflush` for it in each loaded HDF5 library that is thread-safe:
+delivery-checkpoint-precedes-open-hdf5. Another task may be inside any other library, so a call there could corrupt its state.
+It first did so for a file of any format, and hung while `main` held the library's lock (versions-hdf5-flush-deadlocks, found by a model tester of the part `versions`).
+It now requires HDF5's signature in the file.
+A flush leaves the latest format marked as open, and a close would invalidate the program's handle: versions-open-hdf5-unreadable, which is expected to fail.
+
+**What remains.** The runtime cannot flush a NetCDF file that outlives its task (delivery-checkpoint-precedes-open-netcdf), an HDF5 that is not thread-safe, a `std::wofstream`, or a `std::ofstream` that is linked statically
 or was moved after its last write. An error on a shared file system would refuse programs that
 are right without a fault, or that only leak an unbuffered descriptor. Waiting for the file to be closed would prevent every checkpoint.

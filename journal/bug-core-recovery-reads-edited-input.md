@@ -22,8 +22,16 @@ file that a task changes without declaring it is no input, so neither is compare
 
 **Rejected.** Records in the agent's memory: the killed agent may be the only one whose task has read the file.
 
-**Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that arrived during the epoch; a file that was absent and now exists; a power loss, since the log is not synced.
+**Not covered,** until the next checkpoint: on several machines, a file that only another node's tasks have read; a store; a file that arrived during the epoch; a new directory, or a new file that is only listed or polled for; a power loss, since the log is not synced.
 
 **Cost.** One `write` for each input. A recovery after such an edit now stops even if the edit does not affect the result.
 
-**Open case.** limits-recovery-finds-added-file, for a file that was absent and now exists.
+**A file that was absent and now exists** (limits-recovery-finds-added-file). The log also has the paths that the program has not found. They are written when the
+agent next reads its standard output, since only a printed line outlasts the recovery. A repeat that finds a regular file there stops. Paths are exempt if the run has created
+them, if it has seen them appear, or if it has looked three times at one position and not passed that, so that a wait for a file survives a recovery (limits-recovery-accepts-expected-files).
+At first the three look-ups alone sufficed, but one `np.loadtxt` makes as many (descriptors-single-read-counts-as-polling; a model tester of the part `descriptors`).
+It also refused the run's own file in a directory that machines share without sharing the journal (descriptors-recovery-refuses-own-output; the same tester). On several machines,
+only the working directory's own mount is now compared.
+Hiding the file was rejected: a standby or a spare without the log would disagree with the other nodes, and rank 0 could replace the user's file.
+
+**Open case.** limits-recovery-lists-added-file. Only a fast-forward repeats the recorded listings.

@@ -15,7 +15,7 @@ A directory counts as an early copy only if it has some output from before its t
 
 | Backup | Equal state |
 | --- | --- |
-| Restored without times | The user has removed the outputs, or put an older version back |
+| Restored without times (restores-live-backup-without-times, which is expected to fail) | The user has removed the outputs, or put an older version back |
 | The directory has no output from before its time | A copy of the run directory in another case |
 
 Conversely, a directory is refused if the user has removed exactly the outputs after some time, and then given it that time. A missing directory is noticed only on a file system with birth times.

@@ -16,7 +16,6 @@ entries-mode-marker-in-archive, found by a model tester of the part `entries`.
 
 **Cost.** One request for each `fchmod`, and a further field in an OutputRecord.
 
-**What remains.** A program that is started without `reprise` has no file server. A mode is not noticed if the task sets it under another name and then
-renames the file.
+**What remains.** A program that is started without `reprise` has no file server.
 
-**Open case.** limits-default-mode-before-rename, for a mode that is set before a rename.
+**Renames.** The note follows a task's rename within the staging directory: limits-default-mode-before-rename.

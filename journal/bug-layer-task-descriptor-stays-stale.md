@@ -28,4 +28,10 @@ unrelated later task move them.
 
 **Not covered.** A file that tasks opened before `main` first wrote to it.
 
-**Open case.** limits-kept-descriptor-after-removal, for a read after the file's removal, which gets the previous snapshot.
+**A removed or replaced file** (limits-kept-descriptor-after-removal). The descriptor kept its previous snapshot, and missed the writes before the removal. Any kept descriptor whose
+file has left its path now restarts the run with synchronous launches, as only a renamed one did. Comparing the final size and time was rejected: `main` can still write to a removed file.
+
+**`posix_spawn`** (limits-kept-descriptor-in-posix-spawn). Only `exec` renewed the descriptors that a child inherits. A spawn now renews the sources of its `dup2` actions.
+It leaves the other descriptors alone, since it would move them under the running tasks of other launches.
+
+**Open case.** limits-kept-stream-reads-wide-characters: the wide functions of the C library are not intercepted.

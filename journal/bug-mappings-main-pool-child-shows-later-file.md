@@ -16,7 +16,12 @@ by a whole task, and restarted a run whose task waited for a thread of its own. 
 
 **Rejected.** A check in the child: it cannot wait for tasks, so each background `gzip` of a new file would cause the restart.
 
-**Not covered.** A task that itself writes to the pipe of a child of `main`, that computes or polls while the pool works, or that runs while
+**A task that itself writes to such a pipe** (limits-task-uses-child-of-main). The server keeps the positions of the unfinished tasks that have written to a pipe or a socket after `main`
+started a child. If a child of `main` opens, looks up or lists a file that has changed since such a launch, the run restarts with synchronous launches.
+A model tester of the part `descriptors` found two gaps. The check skipped `exec`, `chdir` and `realpath` (descriptors-child-of-main-misses-removed-tool). It also skipped the output of a later
+launch, for which the child then waited for ever (descriptors-child-of-main-waits-for-later-output; 0.4.0 passes that one).
+
+**Not covered.** A child that has opened the file before the change, or that a task reaches with `send`. A task that computes or polls while the pool works, or that runs while
 a task has a thread.
 
-**Open case.** limits-task-uses-child-of-main, for a task that writes to such a pipe.
+**Open case.** limits-child-of-main-keeps-file-open. Restarting at any change during such a task would also restart each run whose tasks feed their own children while `main` writes a log.

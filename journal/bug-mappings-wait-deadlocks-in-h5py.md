@@ -10,7 +10,9 @@ private futex with no timeout, for two samples. A task that waits for a busy poo
 
 **Cost.** A thread that samples the running tasks once a second.
 
-**Not covered.** A program with a further thread that sleeps or reads still hangs, since that thread might release the lock.
+**A further thread that sleeps or reads** might release the lock, so such a program still hung: mappings-wait-deadlocks-in-h5py-with-thread. Python's
+calls of the runtime now ask h5py whether their thread holds its lock, and other threads then do not count. That costs a look-up for each call.
+A timeout was rejected, since a task that waits for a pool of subprocesses would lose the other workers. Another library's lock is not covered.
 
 **A mistake of the first fix.** The case hung in 2 of 21 runs. A Python task waited for its turn behind the blocked one, in a timed lock, which
 counted as progress. Such a lock is now ignored.

@@ -25,7 +25,11 @@ A script that gives each job a directory finds all results in the first job's, t
 **Rejected.** Taking rank 0's directory without outputs: tasks may rely on one for each node. Taking it in a branch or an extension, which would
 overwrite results. Copying the earlier outputs at each resume, whose volume has no bound.
 
-**Not covered.** If the nodes need one directory and their tasks have left files in their own, the run stops. Tasks that create equal names only later, or
-remove them, collide as in a directory with a fixed name. Nodes that do not share the journal; two such names in one path; a later rename of the directory's parent, which ends the alias.
+**Not covered.** If the nodes need one directory and their tasks have left files in their own, the run stops. Nodes that do not share the journal; two such names in one path; a later rename of the directory's parent, which ends the alias.
+
+**Equal scratch names after the merge** (trees-merged-directory-shares-scratch-files, which is expected to stop). The tasks of two nodes overwrote each other's file, with status 0.
+A note now names the node that has last truncated each file there, and a task that reads back its own file after another node's truncation stops the run. That costs two
+calls on the journal for each such open. A truncation after the open for reading is not noticed. Giving each node a private view of such files was rejected as a second layer of copies.
+A node that started after rank 0's first output also merged its directory at once. It now keeps its own, as an earlier one does.
 
 **Open case.** limits-extension-lacks-earlier-outputs, for an extension, whose new directory has only its own outputs.

@@ -18,6 +18,9 @@
   Case: times-main-redirect-takes-task-lines.
 - Regression of that, found by a model tester of the part `entries`: Another thread's own redirection captured nothing while a task redirected.
   Such a thread now follows its own redirection, or else the latest of any thread. Case: entries-thread-redirect-ignored.
-- Open case: limits-task-assigns-stdout, for an assignment to `sys.stdout`.
-- Open, from a model tester of the part `finals`: So a task's thread follows a later redirection of `main`, as on 3920f81. An exact fix must know who
-  has started a thread, and none was attempted. finals-main-redirect-takes-task-thread-lines is expected to fail.
+- Open case: limits-task-assigns-stdout, for an assignment to `sys.stdout`. A prototype of the subclass, whose `__new__` returns a plain module, sees
+  the assignments and imports correctly. But `type(sys) is ModuleType` and `isinstance(module, type(sys))` become false in every program with
+  several workers, and a metaclass repairs only the second. It was dropped for that reason.
+- From a model tester of the part `finals`: So a task's thread followed a later redirection of `main`, as on 3920f81. `Thread.start` now
+  records the task that calls it, and the thread follows that task while it redirects. A thread of a pool that `main` or an earlier task has
+  started still follows the latest redirection, since it may work for anyone. Case: finals-main-redirect-takes-task-thread-lines.

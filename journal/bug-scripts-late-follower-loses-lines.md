@@ -14,4 +14,6 @@ its file holds no line back, so the count is at least the checkpoint's.
 
 **Rejected.** Counting from the start whenever the checkpoint had a follower is exact for `-n +1`, but loses every line up to the checkpoint's count without it.
 
-**Remainder.** A follower that starts later than that, or only once the program has passed the checkpoint.
+**Remainder.** A follower that starts later than that, or only once the program has passed the checkpoint. The case
+limits-follower-starts-after-timeout shows it, and is expected to fail. A longer wait would only move the limit, and an unlimited one would
+hang a script that no longer starts its `tail`.

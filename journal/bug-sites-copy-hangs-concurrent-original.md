@@ -14,6 +14,6 @@ The run directory records its name, and a file in the working directory repeats 
 **Second failed attempt.** Naming the fork by the path of the run directory alone. A later copy at that path took the stale fork, and repeated file operations
 (quorums-new-copy-uses-stale-fork, found by a model tester of the part `quorums`).
 
-**Not covered.** `reprise node`, whose nodes may have different run directories: it neither forks, nor removes the stale file of a deleted copy; a file system without locks.
+**Not covered.** `reprise node`, whose nodes may have different run directories: it neither forks (sites-node-copy-hangs-concurrent-original, which is expected to fail), nor removes the stale file of a deleted copy; a file system without locks.
 
 **Cost.** If the original is the one that forks, `--overwrite` leaves the earlier journal.

@@ -1,6 +1,7 @@
 # A script that 0.4.0 has stopped loses lines at its resume
 
-Case: upgrades-stopped-script-loses-lines, and `PrintedLines.ComparesLinesWithALog`. Found by a model tester of the part `upgrades`.
+Cases: upgrades-stopped-script-loses-lines, upgrades-stopped-script-on-other-hosts, and `PrintedLines.ComparesLinesWithALog`.
+Found by a model tester of the part `upgrades`.
 
 **Symptom.** 0.4.0 stopped `./model; echo end`. The resume omitted the model's next line.
 
@@ -13,7 +14,10 @@ filter and behind `tee`, `grep`, `mawk` and `tail -n 1`.
 
 **Cost.** The lines that a filter held at that stop appear again if they show timings.
 
-**Remainder.** A launcher whose machine has no active node's directory keeps the count of 0.4.0.
+**Second fix.** A launcher whose machine has no active node's directory kept the count of 0.4.0. It now asks the hosts for their logs in the set-up.
+A model tester of the part `streams` found that a failed set-up forgot this (streams-upgrade-failed-setup-loses-lines), so `printed-lines` keeps those nodes until then.
+
+**Remainder.** If no host has a log, nothing records what the lines were, and the count stays.
 
 **Failed attempt.** Discarding the count of 0.4.0 after a stop gave exact output in 4 of 4 runs without a filter, with and without `echo`. Behind
 `mawk` it repeated 183 and 207 of 1,500 lines: the filter printed at its exit what it had held at the checkpoint. Both kinds of line

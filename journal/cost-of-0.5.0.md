@@ -24,3 +24,13 @@ outside tasks, are in their `bug-*.md` files.
 | The same, repeated because of that | 53.0, 55.1, 49.8, 35.0, 40.6, 40.9 | 54.4, 53.3, 38.3, 35.5, 38.6, 52.2 | 1.00 |
 
 The slow runs of the repeat hit both versions, so the third row is probably noise. These runs cannot show a loss of a few percent.
+
+## With the last fixes
+
+3920f81 and 23f58c2 ran alternately four times, while the host became faster. All checksums were equal.
+
+| Run | 0.4.0, steps/s | With the fixes | Ratio of the medians |
+| --- | --- | --- | --- |
+| `coastal` | 267, 297, 303, 330 | 246, 267, 305, 354 | 0.95; slower in two pairs, and faster in two |
+| `dunmere` | 3.98, 3.95, 4.00, 4.03 | 3.99, 3.95, 4.02, 4.02 | 1.00 |
+| `dunmere` with empty tasks | 38.1, 46.3, 48.7, 58.3 | 36.7, 48.2, 55.9, 59.5 | 1.10, within the noise |

@@ -12,5 +12,8 @@ extern "C" void reprise_declare_bound_values(const char* task_name, const char* 
 /// Calls ProgramIdentity::check_skipped_bound_values(). A refusal has the same effect.
 extern "C" void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& list_values);
 
+/// Sets Frontend::holds_library_lock.
+extern "C" void reprise_record_library_lock(bool is_held);
+
 /// Whether this thread runs a task, and other threads may run the program or other tasks meanwhile.
 extern "C" bool reprise_is_in_concurrent_task();

@@ -157,6 +157,10 @@ void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& 
   frontend.call_backend([&](const auto&) { frontend.context.identity->check_skipped_bound_values(list_values); });
 }
 
+void reprise_record_library_lock(bool is_held) {
+  reprise::detail::Frontend::holds_library_lock.store(is_held, std::memory_order_relaxed);
+}
+
 bool reprise_is_in_concurrent_task() { return reprise::active_task.type != nullptr && has_several_workers; }
 
 void reprise_record_python_exception() {

@@ -438,6 +438,17 @@ contains
     if (is_open) close (unit, iostat=close_unit)
   end function
 
+  logical(c_bool) function can_open_twice() bind(c, name='reprise_fortran_can_open_twice')
+    integer :: first_unit, second_unit, status
+    can_open_twice = .false.
+    open (newunit=first_unit, file='/proc/version', action='read', status='old', iostat=status)
+    if (status /= 0) return
+    open (newunit=second_unit, file='/proc/version', action='read', status='old', iostat=status)
+    can_open_twice = status == 0
+    if (can_open_twice) close (second_unit)
+    close (first_unit)
+  end function
+
   integer(c_size_t) function get_count(optional_count)
     integer, intent(in), optional :: optional_count
     get_count = 1

@@ -1,7 +1,6 @@
 // libgfortran locks a unit for a whole statement. In `print *, reprise_compute_checksum()` the program thus waits for
 // tasks while it holds the unit that they may print to. These functions replace those of libgfortran, and give a task
 // a substitute unit while the program stalls in a statement on standard output or standard error.
-#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -20,25 +19,15 @@
 
 #include "c/api_call.hpp"
 #include "execution/invocation.hpp"
+#include "fortran/unit_numbers.hpp"
 #include "runtime/file_hooks.hpp"
 #include "supervision/line_stream.hpp"
-
-/// The first members of each of libgfortran's statements.
-struct FortranStatement {
-  std::int32_t flags;
-  std::int32_t unit;
-};
 
 /// Opens a unit for writing to `path`, and returns its number, or 0 after an error. It is in reprise.f90.
 extern "C" std::int32_t reprise_fortran_open_unit(const char* path, std::size_t length);
 
 namespace reprise::bindings {
 namespace {
-
-template <class Function>
-Function* find_function(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
-}
 
 template <class Integer>
 using ExecuteCommandLine = void(const char* command, const Integer* should_wait, Integer* exit_status,
@@ -71,11 +60,6 @@ struct FortranLibrary {
 
 /// A statement of the program that takes longer is assumed to wait for tasks.
 constexpr std::chrono::seconds stall_timeout{2};
-
-/// Only the issuing thread can wait for tasks. Any other may belong to a task, as the threads of OpenMP do.
-bool can_wait_for_tasks() {
-  return active_task.type == nullptr && (RuntimeScope::is_issuing_thread() || binding_state == nullptr);
-}
 
 /// By descriptor, the unfinished statements of this thread that count as a task's. Those of derived types are nested.
 thread_local std::array<int, STDERR_FILENO + 1> task_statement_depths{};
@@ -159,8 +143,6 @@ StandardUnit* find_standard_unit(std::int32_t unit) {
   return nullptr;
 }
 
-constexpr std::int32_t internal_unit_flag = 1 << 14;
-
 StandardUnit* find_written_unit(const FortranStatement& statement) {
   return (statement.flags & internal_unit_flag) == 0 ? find_standard_unit(statement.unit) : nullptr;
 }
@@ -216,7 +198,9 @@ WrittenUnits& get_written_units() {
 /// Calls `flush`, which flushes the unit `*number`. This may replace that number.
 template <class Number, class Flush>
 void flush_numbered_unit(Number* number, const Flush& flush) {
-  StandardUnit* unit = std::in_range<std::int32_t>(*number) ? find_standard_unit(*number) : nullptr;
+  if (!std::in_range<std::int32_t>(*number)) return flush();
+  *number = translate_unit(static_cast<std::int32_t>(*number));
+  StandardUnit* unit = find_standard_unit(*number);
   if (unit == nullptr) return flush();
   auto chosen_number = static_cast<std::int32_t>(*number);
   unit->begin_statement(chosen_number);
@@ -296,6 +280,7 @@ extern "C" {
 
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 void _gfortran_st_write(FortranStatement* statement) {
+  if ((statement->flags & internal_unit_flag) == 0) statement->unit = translate_unit(statement->unit);
   if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
   get_written_units().begin_statement(*statement);
   get_library().start_write(statement);

@@ -24,13 +24,14 @@ void set_thread_error_state(const py::object& state) {
 
 }  // namespace
 
-Closure::Closure(py::handle function)
+Closure::Closure(py::handle function, py::object axis_orders)
     : function_(py::reinterpret_borrow<py::object>(function)),
+      axis_orders_(std::move(axis_orders)),
       context_(steal_result(PyContext_CopyCurrent())),
       error_state_(get_thread_error_state()) {}
 
-std::shared_ptr<const Closure> Closure::create(py::handle function) {
-  return {new Closure(function), [](const Closure* closure) {
+std::shared_ptr<const Closure> Closure::create(py::handle function, py::object axis_orders) {
+  return {new Closure(function, std::move(axis_orders)), [](const Closure* closure) {
             const std::lock_guard lock(released_mutex);
             released_closures.emplace_back(closure);
           }};

@@ -10,16 +10,19 @@ namespace reprise::python {
 class Closure {
  public:
   /// The result may be released on any thread, without the GIL.
-  static std::shared_ptr<const Closure> create(py::handle function);
+  static std::shared_ptr<const Closure> create(py::handle function, py::object axis_orders);
   static void destroy_released();
 
   /// The function's changes of the context and the error state end with the call.
   [[nodiscard]] py::object call_function(const py::tuple& arguments) const;
+  /// Of the arrays among the arguments. The argument bytes must stay those of Reprise 0.4.0, which are row-major.
+  [[nodiscard]] const py::object& get_axis_orders() const { return axis_orders_; }
 
  private:
-  explicit Closure(py::handle function);
+  Closure(py::handle function, py::object axis_orders);
 
   py::object function_;
+  py::object axis_orders_;
   py::object context_;      ///< Includes the error state of NumPy 2.
   py::object error_state_;  ///< Of NumPy 1, which keeps one for each thread. Null with NumPy 2.
 };

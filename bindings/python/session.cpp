@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "../c/python_support.hpp"
 #include "closure.hpp"
 
 namespace reprise::python {
@@ -37,6 +38,15 @@ CallSite find_call_site() {
     frame = py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(PyFrame_GetBack(pointer)));
   }
   return {"Python", 0};
+}
+
+/// h5py holds its global lock during a callback, such as that of Group.visit().
+bool holds_h5py_lock() {
+  static const py::handle module_name = PyUnicode_InternFromString("h5py._objects");
+  const py::handle module = PyDict_GetItem(PyImport_GetModuleDict(), module_name.ptr());
+  if (!module) return false;
+  const py::object is_owned = py::getattr(py::getattr(module, "phil", py::none()), "_is_owned", py::none());
+  return !is_owned.is_none() && is_owned().ptr() == Py_True;
 }
 
 Runtime& begin_call() {
@@ -74,6 +84,7 @@ void finish_runtime() {
 }
 
 RuntimeCall::RuntimeCall() : runtime(begin_call()), site(find_call_site()) {
+  reprise_record_library_lock(holds_h5py_lock());
   is_in_call = true;
   thread_state_ = PyEval_SaveThread();
 }
@@ -81,6 +92,7 @@ RuntimeCall::RuntimeCall() : runtime(begin_call()), site(find_call_site()) {
 RuntimeCall::~RuntimeCall() {
   PyEval_RestoreThread(thread_state_);
   is_in_call = false;
+  reprise_record_library_lock(false);
   Closure::destroy_released();
 }
 

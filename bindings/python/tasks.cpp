@@ -67,8 +67,8 @@ struct KnownFunction {
 auto& tasks = *new std::set<Task>;
 auto& known_functions = *new std::map<PyObject*, KnownFunction>;
 
-py::object call_package(const char* module, const char* function, py::handle argument) {
-  return py::module_::import(module).attr(function)(argument);
+py::object call_package(const char* module, const char* function, const auto&... arguments) {
+  return py::module_::import(module).attr(function)(arguments...);
 }
 
 /// glibc trims the heap once twice the largest freed block is free, so each call of a task with three NumPy temporaries
@@ -117,6 +117,8 @@ py::object create_row_range(const TaskContext& context) {
                                                                 rows.clamp_row(context.strip.end - origin));
 }
 
+const Closure& get_closure(const TaskContext& context) { return *static_cast<const Closure*>(context.get_closure()); }
+
 py::tuple decode_arguments(const Task& task, const TaskContext& context) {
   const auto* kinds = reinterpret_cast<const char*>(context.get_arguments().data());
   const char* ids = kinds + task.parameters.size() + 1;
@@ -125,7 +127,8 @@ py::tuple decode_arguments(const Task& task, const TaskContext& context) {
   py::object values;
   if (values_begin != values_end)
     values = steal_result(PyMarshal_ReadObjectFromString(values_begin, values_end - values_begin));
-  if (ids[-1] != 0) values = call_package("reprise._values", "decode_value", values);
+  if (ids[-1] != 0)
+    values = call_package("reprise._values", "decode_arguments", values, get_closure(context).get_axis_orders());
 
   py::tuple arguments(task.parameters.size());
   std::size_t view_index = 0;
@@ -181,11 +184,19 @@ void check_views_released(const Task& task, const py::tuple& arguments) {
   }
 }
 
+/// netCDF4 releases the GIL in calls of a library that is not thread-safe, so its import ends concurrent tasks.
+std::atomic<bool> is_netcdf_imported = false;
+
+void detect_netcdf_import() {
+  static const py::handle name = PyUnicode_InternFromString("netCDF4");
+  if (PyDict_Contains(PyImport_GetModuleDict(), name.ptr()) == 1) is_netcdf_imported = true;
+}
+
 /// Handing the GIL to a waiting thread costs more than a short task, so workers poll for their turn instead.
 std::unique_lock<std::timed_mutex> wait_for_turn(const Task& task) {
   using namespace std::chrono_literals;
   static std::timed_mutex mutex;
-  if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
+  if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed) && !is_netcdf_imported) return {};
   for (auto duration = 0us; !mutex.try_lock(); duration += turn_poll_interval) {
     if (duration < 20ms) {
       std::this_thread::sleep_for(turn_poll_interval);
@@ -224,12 +235,13 @@ void invoke_task(const TaskContext& context) {
   const auto start_time = std::chrono::steady_clock::now();
   try {
     const py::tuple arguments = decode_arguments(task, context);
-    set_result(task, context, static_cast<const Closure*>(context.get_closure())->call_function(arguments));
+    set_result(task, context, get_closure(context).call_function(arguments));
     if (context.staging_path != nullptr) {
       for (const int descriptor : output::list_writable_descriptors(context.staging_path))
         call_package("reprise._open_files", "release_descriptor", py::int_(descriptor));
     }
     check_views_released(task, arguments);
+    detect_netcdf_import();
   } catch (const py::error_already_set& error) {
     throw Error(error.what());
   }
@@ -257,8 +269,12 @@ class LaunchEncoder {
     }
     if (values_.empty()) return;
     bytes[task.parameters.size()] = are_values_plain_ ? 0 : 1;
-    const py::object values =
-        are_values_plain_ ? py::object(values_) : call_package("reprise._values", "encode_value", values_);
+    py::object values = values_;
+    if (!are_values_plain_) {
+      const py::tuple encoded = call_package("reprise._values", "encode_arguments", values_);
+      values = encoded[0];
+      axis_orders = encoded[1];
+    }
     bytes += std::string_view(py::bytes(steal_result(PyMarshal_WriteObjectToString(values.ptr(), marshal_version))));
   }
 
@@ -306,6 +322,7 @@ class LaunchEncoder {
   std::vector<DynamicAccess> accesses;
   std::vector<const DynamicFuture*> futures;
   std::string output_path;
+  py::object axis_orders = py::none();
 };
 
 struct Condition {
@@ -348,8 +365,9 @@ Condition parse_condition(const Task& task, const py::kwargs& options) {
 py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch,
                        const py::kwargs& options) {
   const Task& task = get_task(function);
-  launch.closure = Closure::create(function);
+  detect_netcdf_import();
   const LaunchEncoder encoder(task, arguments);
+  launch.closure = Closure::create(function, encoder.axis_orders);
   const Condition condition = parse_condition(task, options);
   DynamicFuture result = call_runtime([&](Runtime& runtime, CallSite site) {
     std::optional<ElementType> result_type;

@@ -248,6 +248,7 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
   CommitRecord record{options_.epoch, id_, "",
                       retention_.add_retained_checkpoints(
                           id_, manifest, std::bind_front(&CheckpointWriter::repair_retained_packs, this))};
+  record.forks = retention_.get_forks();
   are_inherited_packs_verified_ = true;
   committed_position_ = id_.position;
   if (manifest.retained.size() > max_kept_retained_count) write_own_manifest(manifest);

@@ -13,6 +13,11 @@ namespace reprise {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckpointId, position, task_count, kind, name, origin_epoch,
                                                 is_after_load)
 
+void to_json(nlohmann::json& json, const BranchFork& fork) {
+  json = {fork.epoch, fork.parent_epoch, fork.parent_position};
+}
+void from_json(const nlohmann::json& json, BranchFork& fork) { fork = {json.at(0), json.at(1), json.at(2)}; }
+
 namespace {
 
 constexpr int record_version = 2;
@@ -26,6 +31,17 @@ std::string compute_record_checksum(const nlohmann::json& fields) {
 
 bool is_newer(const CommitRecord& record, const CommitRecord& other) {
   return std::tie(record.epoch, record.id.position) > std::tie(other.epoch, other.id.position);
+}
+
+bool is_descendant(const CheckpointId& id, const CheckpointId& other, const std::vector<BranchFork>& forks) {
+  std::uint64_t epoch = id.origin_epoch;
+  std::uint64_t position = id.position;
+  for (auto fork = forks.rbegin(); fork != forks.rend() && fork->epoch > other.origin_epoch; ++fork) {
+    if (fork->epoch > epoch) continue;
+    epoch = fork->parent_epoch;
+    position = fork->parent_position;
+  }
+  return other.origin_epoch <= epoch && other.position <= position;
 }
 
 std::vector<CheckpointId> list_checkpoints(const CommitRecord& record) {
@@ -86,6 +102,7 @@ std::string encode_commit_record(const CommitRecord& record) {
                            {"retained", record.retained},
                            {"selected_index", record.selected_index},
                            {"manifest_location", record.manifest_location}};
+  if (!record.forks.empty()) fields["forks"] = record.forks;
   const std::string checksum = compute_record_checksum(fields);
   fields["checksum"] = checksum;
   return fields.dump();
@@ -106,8 +123,9 @@ std::optional<CommitRecord> decode_commit_record(std::string_view text) {
       return CommitRecord{fields.at("epoch"), CheckpointId{fields.at("position"), fields.at("task_count")},
                           fields.at("manifest_location")};
     }
-    return CommitRecord{fields.at("epoch"), fields.get<CheckpointId>(), fields.at("manifest_location"),
-                        fields.at("retained"), fields.at("selected_index")};
+    return CommitRecord{
+        fields.at("epoch"),    fields.get<CheckpointId>(),  fields.at("manifest_location"),
+        fields.at("retained"), fields.at("selected_index"), fields.value("forks", std::vector<BranchFork>())};
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

@@ -10,6 +10,13 @@
 
 namespace reprise {
 
+/// An epoch that has resumed from another checkpoint than the newest. Later epochs continue it, up to the next fork.
+struct BranchFork {
+  std::uint64_t epoch = 0;
+  std::uint64_t parent_epoch = 0;     ///< The CheckpointId::origin_epoch of that checkpoint.
+  std::uint64_t parent_position = 0;  ///< Its stream position.
+};
+
 /// Names one complete checkpoint. Records are ordered by (epoch, id.position): see is_newer().
 struct CommitRecord {
   std::uint64_t epoch = 0;  ///< The epoch that wrote the checkpoint.
@@ -17,10 +24,12 @@ struct CommitRecord {
   std::string manifest_location;         ///< Opaque: the manifest's checksums and holders, a few hundred bytes.
   std::vector<CheckpointId> retained{};  ///< Earlier checkpoints that are kept too, the last committed one first.
   std::uint32_t selected_index = 0;      ///< See select_checkpoint(). It is 0 in every stored record.
+  std::vector<BranchFork> forks{};       ///< The last `max_fork_count`, by ascending epoch.
 };
 
 inline constexpr std::uint32_t max_kept_checkpoint_count = 1000;
 inline constexpr std::uint32_t max_named_checkpoint_count = 1000;
+inline constexpr std::uint32_t max_fork_count = 1000;
 
 struct CheckpointChoice {
   std::uint32_t index = 0;      ///< In list_checkpoints().
@@ -37,6 +46,9 @@ std::vector<std::string> list_checkpoint_names(const CommitRecord& record);
 std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name);
 /// Returns a record to resume from, in which `choice` is the checkpoint and all others are retained.
 CommitRecord select_checkpoint(CommitRecord record, CheckpointChoice choice);
+
+/// Whether the checkpoint `id` has evolved from `other`, or is that one.
+bool is_descendant(const CheckpointId& id, const CheckpointId& other, const std::vector<BranchFork>& forks);
 
 /// Acknowledging a record deletes the data of every record that is older in this order, even at a higher position.
 bool is_newer(const CommitRecord& record, const CommitRecord& other);

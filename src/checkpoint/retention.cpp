@@ -34,6 +34,9 @@ void append_ids(std::vector<PackId>& ids, const std::vector<OutputSegment>& segm
   }
 }
 
+/// Whether RetainedCheckpoint::output_segments is the catalog of `id` even if it is empty. Version 0.4.0 kept none.
+bool has_own_catalog(const CheckpointId& id) { return !id.name.empty() && id.origin_epoch != 0; }
+
 /// Describes the checkpoint whose `manifest` is at `record.manifest_location`.
 RetainedCheckpoint describe_checkpoint(const CommitRecord& record, const Manifest& manifest) {
   RetainedCheckpoint checkpoint{manifest.own_location.empty() ? record.manifest_location : manifest.own_location,
@@ -48,7 +51,19 @@ RetainedCheckpoint describe_checkpoint(const CommitRecord& record, const Manifes
 void Retention::set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest) {
   for (std::size_t index = 0; index < record.retained.size(); ++index)
     entries_.push_back({record.retained[index], manifest.retained.at(index)});
+  forks_ = record.forks;
   if (record.selected_index == 0) return add_checkpoint(record, manifest);
+  if (forks_.size() >= max_fork_count) forks_.erase(forks_.begin());
+  forks_.push_back({epoch_, record.id.origin_epoch, record.id.position});
+  // A fallback tries the ancestors in their order, in which another branch may have advanced the one that it began at.
+  std::vector<Entry> ancestors;
+  const auto is_ancestor = [&](const Entry& entry) { return is_descendant(record.id, entry.id, forks_); };
+  std::ranges::copy_if(entries_, std::back_inserter(ancestors), is_ancestor);
+  std::ranges::stable_sort(ancestors, std::greater(), [](const Entry& entry) { return entry.id.position; });
+  auto ancestor = ancestors.begin();
+  for (Entry& entry : entries_) {
+    if (is_ancestor(entry)) entry = std::move(*ancestor++);
+  }
   entries_.insert(entries_.begin(), {record.id, manifest.retained.back()});
   insert_packs(packs_, manifest.packs);
 }
@@ -62,7 +77,7 @@ std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   bool has_load = false;
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     const CheckpointId& other = entries_[index].id;
-    if (other.position > id.position) continue;
+    if (!is_descendant(id, other, forks_)) continue;
     const bool is_near = id.task_count - other.task_count <= std::min(id.task_count / 100, max_trailing_task_count);
     if (is_requested_by_program(other) && (is_near || missing_count != 0)) {
       indices.insert(index);
@@ -130,16 +145,18 @@ Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest s
   std::rotate(entry, entry + 1, selected.retained.end());
 
   std::vector<OutputSegment> segments = selected.retained.back().output_segments;
+  const bool has_catalog = !segments.empty() || has_own_catalog(record.id);
   // The new branch forgets the outputs that the other checkpoints still need from the newest one's catalog.
   for (std::size_t index = 0; index < record.retained.size(); ++index) {
     RetainedCheckpoint& other = selected.retained[index];
-    if (!other.output_segments.empty() || (segments.empty() && record.retained[index].position <= record.id.position))
+    if (!other.output_segments.empty() || has_own_catalog(record.retained[index]) ||
+        (!has_catalog && record.retained[index].position <= record.id.position))
       continue;
     other.output_segments = newest.output_segments;
     append_ids(other.packs, other.output_segments);
   }
-  selected.outputs = segments.empty() ? std::move(newest.outputs) : Blob{};
-  selected.output_segments = std::move(segments.empty() ? newest.output_segments : segments);
+  selected.outputs = has_catalog ? Blob{} : std::move(newest.outputs);
+  selected.output_segments = std::move(has_catalog ? segments : newest.output_segments);
   selected.own_packs = selected.retained.back().packs;
   append_ids(selected.own_packs, selected.output_segments);
   selected.packs = std::move(newest.packs);

@@ -13,7 +13,9 @@ namespace reprise::storage {
 class Retention {
  public:
   explicit Retention(const StorageClientOptions& options)
-      : kept_count_(options.kept_checkpoint_count), has_final_checkpoint_(options.has_final_checkpoint) {}
+      : epoch_(options.epoch),
+        kept_count_(options.kept_checkpoint_count),
+        has_final_checkpoint_(options.has_final_checkpoint) {}
 
   /// Starts from the checkpoint that the epoch has resumed.
   void set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest);
@@ -23,6 +25,7 @@ class Retention {
       const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs = {});
   /// Call with that manifest once it is committed.
   void add_checkpoint(const CommitRecord& record, const Manifest& manifest);
+  [[nodiscard]] const std::vector<BranchFork>& get_forks() const { return forks_; }
 
  private:
   struct Entry {
@@ -33,9 +36,11 @@ class Retention {
   /// The indices of the entries that a longer run needs if the checkpoint `id` follows the last step.
   [[nodiscard]] std::set<std::size_t> find_fallbacks(const CheckpointId& id) const;
 
+  std::uint64_t epoch_;
   std::uint32_t kept_count_;  ///< Includes the newest checkpoint.
   bool has_final_checkpoint_;
   std::vector<Entry> entries_;  ///< The last committed one first.
+  std::vector<BranchFork> forks_;
   PackTable packs_;
 };
 

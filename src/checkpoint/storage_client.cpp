@@ -168,7 +168,15 @@ class Client final : public StorageClient {
     }
     reader_.reset();
     interval_start_ = platform_.get_clock().get_time();
-    submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
+    // Without this commit, the newest checkpoint would remain that of another branch after the end of the run.
+    const bool is_awaited = options_.resume_record->selected_index != 0;
+    if (is_awaited) ++unfinished_checkpoint_count_;
+    submit_job([this, is_awaited, manifest = std::move(manifest)]() mutable {
+      writer_.repair_checkpoint(std::move(manifest));
+      if (!is_awaited) return;
+      --unfinished_checkpoint_count_;
+      wake_runtime();
+    });
   }
 
  private:

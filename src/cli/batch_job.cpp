@@ -1,11 +1,14 @@
 #include "cli/batch_job.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <fstream>
 
 #include "checkpoint/stored_state.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "cli/run_directory.hpp"
+#include "cluster/printed_lines.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -21,15 +24,30 @@ std::uint64_t parse_restart_count(const std::string& job_id) {
   return std::strtoull(split_suffix(job_id).second.c_str(), nullptr, 10);
 }
 
+/// The ids of the job's commands in all starts.
+std::vector<std::string> list_job_commands(const RunCommands& commands, const std::string& job_id) {
+  std::vector<std::string> ids;
+  for (const RunCommand& command : commands) {
+    if (split_suffix(split_suffix(command.id).first).first == split_suffix(job_id).first) ids.push_back(command.id);
+  }
+  return ids;
+}
+
 /// Whether the job's last command is of an earlier start. One start of a job may have several commands.
 bool has_earlier_start(const RunCommands& commands, const std::string& job_id) {
-  bool is_earlier = false;
-  for (const RunCommand& command : commands) {
-    const std::string other_id = split_suffix(command.id).first;
-    if (split_suffix(other_id).first == split_suffix(job_id).first)
-      is_earlier = parse_restart_count(other_id) < parse_restart_count(job_id);
-  }
-  return is_earlier;
+  const std::vector<std::string> ids = list_job_commands(commands, job_id);
+  return !ids.empty() && parse_restart_count(split_suffix(ids.back()).first) < parse_restart_count(job_id);
+}
+
+bool has_start_with_several_commands(const RunCommands& commands, const std::string& job_id) {
+  const std::vector<std::string> ids = list_job_commands(commands, job_id);
+  return std::ranges::adjacent_find(ids, {}, [](const std::string& id) { return split_suffix(id).first; }) != ids.end();
+}
+
+/// The part of a command id that is equal in each start of a job. It is empty without `--job-id`.
+std::string get_command_key(const std::string& command_id) {
+  const std::string suffix = split_suffix(command_id).second;
+  return suffix.substr(0, suffix.find('-'));
 }
 
 bool has_reported_checkpoint(const Path& run_directory) {
@@ -42,13 +60,22 @@ bool has_reported_checkpoint(const Path& run_directory) {
 void JobProgress::merge(const JobProgress& other) {
   started_nodes.insert(other.started_nodes.begin(), other.started_nodes.end());
   if (!has_saved && !other.run_id.empty()) run_id = other.run_id;
+  if (other.saved_epoch > saved_epoch) {
+    saved_epoch = other.saved_epoch;
+    saved_command_id = other.saved_command_id;
+  }
   has_saved |= other.has_saved;
+  has_several_commands |= other.has_several_commands;
   has_other_state |= other.has_other_state;
   has_run_files |= other.has_run_files;
 }
 
-std::string generate_command_id(const std::string& job_id) {
-  return (job_id.empty() ? "" : job_id + ':') + storage::generate_token(get_system_platform());
+std::string generate_command_id(const RunOptions& options) {
+  std::string token = storage::generate_token(get_system_platform());
+  if (options.job_id.empty()) return token;
+  std::vector<std::string> words = options.command;
+  words.push_back(options.resume_name);
+  return fmt::format("{}:{:016x}-{}", options.job_id, cluster::hash_command(words, false), token);
 }
 
 bool is_requeued(const std::string& job_id) { return parse_restart_count(job_id) != 0; }
@@ -65,8 +92,14 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
   for (const storage::StoredState& state : states) {
     if (has_earlier_start(state.commands, job_id)) {
       progress.started_nodes.insert(state.node);
+      progress.has_several_commands |= has_start_with_several_commands(state.commands, job_id);
       if (!progress.has_saved) progress.run_id = state.run.run_id;
-      progress.has_saved |= state.lineage && has_earlier_start(state.lineage->commands, job_id);
+      if (!state.lineage || !has_earlier_start(state.lineage->commands, job_id)) continue;
+      progress.has_saved = true;
+      if (state.lineage->epoch >= progress.saved_epoch) {
+        progress.saved_epoch = state.lineage->epoch;
+        progress.saved_command_id = list_job_commands(state.lineage->commands, job_id).back();
+      }
     } else {
       progress.has_other_state |= !state.run.run_id.empty();
     }
@@ -76,6 +109,10 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
 
 void apply_job_progress(const JobProgress& progress, std::size_t node_count, RunOptions& options) {
   if (progress.has_saved) {
+    // The newest checkpoint may be that of another member of an ensemble.
+    if (!options.resume_name.empty() && progress.has_several_commands &&
+        get_command_key(progress.saved_command_id) != get_command_key(options.command_id))
+      return;
     options.is_resume = true;
     options.is_overwrite = options.may_start_over = false;
     options.resume_name.clear();

@@ -14,14 +14,18 @@ struct JobProgress {
   bool has_saved = false;          ///< The job has saved a checkpoint.
   bool has_other_state = false;    ///< A node has a state that precedes the job.
   bool has_run_files = false;
-  std::string run_id;  ///< Of the states in `started_nodes`.
+  bool has_several_commands = false;  ///< In one start.
+  std::string run_id;                 ///< Of the states in `started_nodes`.
+  std::uint64_t saved_epoch = 0;      ///< Of the newest record with a checkpoint of the job.
+  std::string saved_command_id;       ///< Of the job's last command in that record.
 
   void merge(const JobProgress& other);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id,
+                                   saved_epoch, saved_command_id, has_several_commands)
 
-/// A new value of AgentConfig::command_id. `job_id` may be empty.
-std::string generate_command_id(const std::string& job_id);
+/// A new value of AgentConfig::command_id. With `options.job_id`, it includes a hash of the command.
+std::string generate_command_id(const RunOptions& options);
 
 /// `job_id` is NAME:RESTART_COUNT, or empty.
 bool is_requeued(const std::string& job_id);

@@ -134,11 +134,14 @@ class Collector {
     CollectedFiles collected(run_directory_, run_id_, record_->id.position);
     if (!collected.is_empty() && !machines_[0].has_rank_zero)
       collected.apply_changes(read_final_changes(machines_), files, get_backup_directory());
+    if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())
+      creation_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
+    // After a release, `files` lacks outputs that still have their paths.
+    if (creation_notes_ && are_outputs_local_ && is_final(record_->id.kind) && released_.epoch == 0)
+      remove_own_outputs(files);
     for (auto* records : {&stores, &files})
       std::erase_if(*records, std::bind_front(&CollectedFiles::is_restored_once, &collected));
     const std::vector<std::string> new_directories = list_missing_directories(stores, files);
-    if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())
-      creation_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
     std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
@@ -151,6 +154,21 @@ class Collector {
       collected.add_output(file, first_paths.contains(file.path) ? first_paths.at(file.path) : Path(file.path),
                            is_restored_once);
     collected.save_list();
+  }
+
+  /// Removes the files that this machine's nodes have written, and whose paths the program has taken from them.
+  void remove_own_outputs(std::span<const OutputRecord> restored_files) {
+    if (creation_notes_->has_writer_since(record_->epoch)) return;  // The program has made its changes here.
+    std::set<std::string> restored_paths;
+    for (const OutputRecord& record : restored_files) restored_paths.insert(disk_.resolve_path(record.path));
+    for (const files::OutputChange& change : read_final_changes(machines_)) {
+      if (change.new_mode != 0 || restored_paths.contains(change.path) ||
+          files::read_attributes(change.path).kind != files::FileKind::regular ||
+          !creation_notes_->has_output(change.path))
+        continue;
+      output::back_up_output(disk_, change.path, get_backup_directory());
+      disk_.remove(change.path);
+    }
   }
 
   /// The directories that the restoration creates, relative to the working directory unless a record's path is
@@ -226,6 +244,7 @@ class Collector {
   }
 
   [[nodiscard]] bool is_released(const OutputRecord& record) const {
+    if (record.is_released) return true;
     if (record.packs.empty()) {
       // No pack tells the epoch of an empty file. It is at least the first one of the invocation that has written it.
       std::uint64_t epoch = 1;

@@ -1,6 +1,7 @@
 #include "cli/creation_notes.hpp"
 
 #include "files/server/later_outputs.hpp"
+#include "files/server/local_publications.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -33,6 +34,11 @@ void CreationNotes::note_directories(const Path& path) {
 void CreationNotes::note_output(const Path& path, const Path& staging_path, std::uint64_t position) {
   const std::scoped_lock lock(mutex_);
   if (has_journal_) files::note_local_creation(view_, path, staging_path, position);
+}
+
+bool CreationNotes::has_output(const Path& path) {
+  const std::scoped_lock lock(mutex_);
+  return has_journal_ && files::is_in_local_directory(view_, path) && files::find_creation_position(view_, path);
 }
 
 }  // namespace reprise::cli

@@ -20,6 +20,13 @@ class CreationNotes {
   void note_directories(const Path& path);
   /// See files::note_local_creation().
   void note_output(const Path& path, const Path& staging_path, std::uint64_t position);
+  /// Whether the real `path` is an output that the run or an earlier collection has put on this machine, in a
+  /// directory that it does not share.
+  bool has_output(const Path& path);
+  /// Whether rank 0 has used this machine's journal, and so its working directory, in `epoch` or later.
+  [[nodiscard]] bool has_writer_since(std::uint64_t epoch) const {
+    return has_journal_ && view_.journal.read_last_epoch() >= epoch;
+  }
 
  private:
   std::mutex mutex_;

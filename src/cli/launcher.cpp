@@ -12,7 +12,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "cli/batch_job.hpp"
 #include "cli/run_deletion.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -53,7 +52,7 @@ class Launcher {
  public:
   Launcher(const AgentStarter& starter, RunRecorder& recorder)
       : starter_(starter), recorder_(recorder), slots_(starter.agent_count) {
-    signals_ = block_signals({SIGTERM, SIGINT, SIGCHLD});
+    signals_ = cluster::block_signals({SIGTERM, SIGINT, SIGCHLD});
     std::signal(SIGPIPE, SIG_IGN);
     prctl(PR_SET_CHILD_SUBREAPER, 1);
   }
@@ -111,7 +110,7 @@ class Launcher {
     slot.restart_time.reset();
     cluster::ProcessConfig config = starter_.create_config(id);
     config.agent.has_launcher = true;
-    config.agent.command_id = command_id_;
+    config.agent.command_id = starter_.command_id;
     config.agent.is_restart = std::exchange(slot.is_restart, true);
     write_all(slot.channel.get(), cluster::encode_line(config));
   }
@@ -178,21 +177,12 @@ class Launcher {
   const AgentStarter& starter_;
   RunRecorder& recorder_;
   std::vector<AgentSlot> slots_;
-  const std::string command_id_ = generate_command_id(starter_.job_id);
   Descriptor signals_;
   bool is_terminating_ = false;
   bool is_aborted_ = false;
 };
 
 }  // namespace
-
-Descriptor block_signals(std::initializer_list<int> signal_numbers) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-}
 
 std::string generate_secret() { return absl::BytesToHexString(get_system_platform().generate_random_bytes(32)); }
 

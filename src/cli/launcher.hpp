@@ -15,7 +15,7 @@ inline constexpr std::string_view output_acknowledgement = "printed\n";
 /// How a launcher starts its agents.
 struct AgentStarter {
   std::size_t agent_count = 0;
-  std::string job_id;
+  std::string command_id;
   /// A command that runs `reprise agent` for node `id` with its standard input and output connected to the launcher.
   std::function<std::vector<std::string>(NodeId id)> create_command;
   std::function<cluster::ProcessConfig(NodeId id)> create_config;
@@ -24,9 +24,6 @@ struct AgentStarter {
 /// Starts all agents, restarts those that die, records their events, and returns the run's exit status once no process
 /// is left. SIGTERM is forwarded. SIGINT ends the run at once.
 int supervise_agents(const AgentStarter& starter, RunRecorder& recorder);
-
-/// Blocks the signals in this thread, and returns a non-blocking signalfd for them.
-Descriptor block_signals(std::initializer_list<int> signal_numbers);
 
 /// Returns 256 random bits as hexadecimal text.
 std::string generate_secret();

@@ -8,6 +8,11 @@
 
 namespace reprise::cli {
 
+/// The active nodes by rank, if the status in `status_directory` is that of a stop at a checkpoint.
+std::vector<NodeId> read_stopped_nodes(const Path& status_directory);
+/// The last lines of the program.log of `node`.
+std::deque<std::uint64_t> read_logged_line_hashes(const Path& run_directory, NodeId node);
+
 /// The last lines of the coordinator's program.log, if the status in `status_directory` is that of a stop at a
 /// checkpoint. Otherwise, or if `own_id` is another node, the result is empty. See cluster::align_logged_lines().
 std::deque<std::uint64_t> read_stopped_line_hashes(const Path& status_directory, const Path& run_directory,

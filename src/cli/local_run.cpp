@@ -31,6 +31,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   checked_options.run_directory = std::filesystem::current_path();
   create_process_config(checked_options, nodes, 0, node_count);
 
+  options.command_id = generate_command_id(options);
   apply_job_progress(read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory),
                      nodes.size(), options);
   const std::vector<Descriptor> locks = prepare_run_directory(options, true);
@@ -41,7 +42,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
 
   AgentStarter starter;
   starter.agent_count = nodes.size();
-  starter.job_id = options.job_id;
+  starter.command_id = options.command_id;
   starter.create_command = [&](NodeId id) { return std::vector<std::string>{executable, "agent", std::to_string(id)}; };
   starter.create_config = [&](NodeId id) {
     cluster::ProcessConfig config = create_process_config(options, nodes, id, node_count);

@@ -103,7 +103,7 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
         recorder.record(outcome);
         return recorder.finish();
       },
-      discard_earlier_run);
+      discard_earlier_run, [&] { return recorder.get_printer().get_first_unprinted_index(); });
 }
 
 }  // namespace reprise::cli

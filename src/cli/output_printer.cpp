@@ -16,23 +16,34 @@
 
 namespace reprise::cli {
 
+std::string read_standard_output_path() {
+  const Path link = "/proc/self/fd/1";
+  std::error_code error;
+  return is_regular_file(link, error) ? read_symlink(link, error) : Path();
+}
+
 OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash)
     : copy_path_(directory / "stdout"), command_hash_(command_hash) {
-  std::error_code error;
-  if (const Path link = "/proc/self/fd/1"; is_regular_file(link, error)) output_path_ = read_symlink(link, error);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  interrupt_signal_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
   if (!is_launcher) return;
   const Path path = directory / "printed-lines";
   const PrintRecord record = read_print_record(path);
   printed_lines_ = {record.line_count, record.last_lines, command_hash};
   branch_ = record.branch;
   run_id_ = record.run_id;
+  logging_nodes_ = record.logging_nodes;
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
   save_record(record);
+}
 
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  interrupt_signal_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+void OutputPrinter::adopt_logged_lines(const std::deque<std::uint64_t>& hashes) {
+  const std::uint64_t line_count = printed_lines_.get_line_count();
+  const PrintRecord record{line_count, branch_, cluster::align_logged_lines(hashes, line_count)};
+  printed_lines_ = {line_count, record.last_lines, command_hash_};
+  save_record(record);
 }
 
 void OutputPrinter::save_record(PrintRecord record, bool should_close) {
@@ -73,15 +84,17 @@ bool OutputPrinter::sync_output() {
   return error_.empty();
 }
 
-bool OutputPrinter::write_interruptibly(int descriptor, std::string_view text) const {
+bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) const {
   while (!text.empty()) {
     std::array<pollfd, 2> sources{pollfd{descriptor, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
     TEMP_FAILURE_RETRY(poll(sources.data(), sources.size(), is_interrupted_ ? 0 : -1));
     errno = EINTR;
     // A writable pipe accepts PIPE_BUF bytes without blocking.
-    const std::size_t size = descriptor == STDOUT_FILENO && !output_path_.empty() ? text.size() : PIPE_BUF;
-    if (sources[0].revents == 0 || !write_all(descriptor, text.substr(0, size))) return false;
-    text.remove_prefix(std::min(size, text.size()));
+    std::string_view part = descriptor == STDOUT_FILENO && !output_path_.empty() ? text : text.substr(0, PIPE_BUF);
+    if (const std::size_t offset = part.rfind('\n'); part.size() < text.size() && offset != std::string_view::npos)
+      part = part.substr(0, offset + 1);
+    if (sources[0].revents == 0 || !write_all(descriptor, part)) return false;
+    text.remove_prefix(part.size());
   }
   return true;
 }
@@ -89,22 +102,43 @@ bool OutputPrinter::write_interruptibly(int descriptor, std::string_view text) c
 void OutputPrinter::print_error(std::string_view text) const { std::ignore = write_interruptibly(STDERR_FILENO, text); }
 
 bool OutputPrinter::write_text(const std::string& text) {
-  // A node's copy comes first: if its disk hung after the print, the next coordinator would print the lines again.
-  bool is_copied = !state_file_ && !text.empty() && try_append_to_copy(text) && sync_output();
-  const bool is_written = write_interruptibly(STDOUT_FILENO, text);
+  std::string_view unwritten_text = text;
+  const bool is_written = write_interruptibly(STDOUT_FILENO, unwritten_text);
   if (text.empty() || (!is_written && errno == EINTR)) return is_written;
   const int error_number = errno;
   has_unsynced_file_ |= is_written && !output_path_.empty();
   // A run on separate machines outlives its terminal.
-  if (state_file_ && !is_written && has_terminal_) is_copied = try_append_to_copy(text);
-  if (!is_written && !is_copied) error_ = std::strerror(error_number);
+  if (!is_written && !(has_terminal_ && try_append_to_copy(text))) error_ = std::strerror(error_number);
   return error_.empty();
+}
+
+bool OutputPrinter::copy_and_print_lines(const cluster::OutputLines& output) {
+  const std::string text = fmt::to_string(fmt::join(output.lines, ""));
+  // The copy comes first: if its disk hung after the print, the next coordinator would print the lines again.
+  const bool is_copied = !text.empty() && try_append_to_copy(text) && sync_output();
+  std::string_view unwritten_text = text;
+  const bool is_written = write_interruptibly(STDOUT_FILENO, unwritten_text);
+  const int error_number = errno;
+  has_unsynced_file_ |= is_written && !text.empty() && !output_path_.empty();
+  // Ctrl-C also ends the reader of a pipe, so a failed write belongs to the interrupt too.
+  if (pollfd source{interrupt_signal_.get(), POLLIN, 0}; !is_written && poll(&source, 1, 0) > 0) {
+    std::size_t line_count = output.lines.size();
+    std::size_t unprinted_bytes = 0;
+    while (unprinted_bytes < unwritten_text.size()) unprinted_bytes += output.lines[--line_count].size();
+    first_unprinted_index_ = output.first_index + line_count;
+    std::error_code error;  // The resume appends these lines to the copy again.
+    if (const auto size = file_size(copy_path_, error); is_copied && !error && size >= unprinted_bytes)
+      resize_file(copy_path_, size - unprinted_bytes, error);
+    return false;
+  }
+  if (!is_written && !is_copied) error_ = std::strerror(error_number);
+  // Other nodes save the count of printed lines as soon as this returns.
+  return error_.empty() && sync_output();
 }
 
 bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   if (!error_.empty()) return false;
-  // Without a launcher, other nodes save the count of printed lines as soon as this returns.
-  if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, ""))) && sync_output();
+  if (!state_file_) return copy_and_print_lines(output);
   if (output.lines.empty()) return sync_output();
   // A launcher on another host may have overwritten the run that this directory last saw.
   const bool is_other_run = !run_id_.empty() && run_id_ != output.run_id;

@@ -10,6 +10,9 @@
 
 namespace reprise::cli {
 
+/// Returns an empty string unless standard output is a regular file.
+std::string read_standard_output_path();
+
 /// Writes the program's lines to standard output. That of a launcher also drops repeated lines, and records in the
 /// file "printed-lines" which lines standard output has accepted.
 class OutputPrinter {
@@ -24,15 +27,24 @@ class OutputPrinter {
   void print_error(std::string_view text) const;
   /// SIGINT has been received, so no later call waits for a reader.
   void interrupt() { is_interrupted_ = true; }
+  /// See PrintRecord::logging_nodes.
+  [[nodiscard]] const std::vector<NodeId>& get_logging_nodes() const { return logging_nodes_; }
+  /// `hashes` are from the log of one of get_logging_nodes(). Call it before print_lines().
+  void adopt_logged_lines(const std::deque<std::uint64_t>& hashes);
   /// Prepares "printed-lines" for a resume.
   void finish(const cluster::Outcome& outcome);
   /// Why standard output has failed, or an empty string.
   [[nodiscard]] const std::string& get_error() const { return error_; }
+  /// Without a launcher, the index of the first line that print_lines() has left unprinted because of SIGINT.
+  [[nodiscard]] std::optional<std::uint64_t> get_first_unprinted_index() const { return first_unprinted_index_; }
 
  private:
-  /// Returns false after an error, with its cause in errno, which is EINTR for SIGINT.
-  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view text) const;
+  /// Removes the written bytes from `text`. Returns false after an error, with its cause in errno, which is EINTR for
+  /// SIGINT.
+  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view& text) const;
   bool write_text(const std::string& text);
+  /// Implements print_lines() without a launcher.
+  bool copy_and_print_lines(const cluster::OutputLines& output);
   [[nodiscard]] bool try_append_to_copy(const std::string& text);
   /// Makes the lines in regular files durable. Returns false if standard output has failed.
   bool sync_output();
@@ -41,13 +53,15 @@ class OutputPrinter {
 
   Path copy_path_;
   std::unique_ptr<File> state_file_;  ///< Open in a launcher only.
-  Descriptor interrupt_signal_;       ///< Readable while SIGINT is blocked and pending. Open in a launcher only.
+  Descriptor interrupt_signal_;       ///< Readable while SIGINT is blocked and pending.
   cluster::PrintedLines printed_lines_;
   bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
   std::uint64_t command_hash_;
   std::string run_id_;        ///< Of `printed_lines_`.
   std::uint64_t branch_ = 0;  ///< Of `printed_lines_`.
-  std::string output_path_;   ///< Of standard output, if that is a regular file.
+  std::string output_path_ = read_standard_output_path();
+  std::vector<NodeId> logging_nodes_;
+  std::optional<std::uint64_t> first_unprinted_index_;
   bool has_unsynced_file_ = false;
   bool has_unsynced_copy_ = false;
   bool is_directory_synced_ = false;

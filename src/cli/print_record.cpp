@@ -7,6 +7,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <iomanip>
@@ -77,6 +78,7 @@ std::string format_print_record(const PrintRecord& record) {
                       record.last_lines.command_hash);
   if (const auto& hashes = record.last_lines.logged_hashes; !hashes.empty())
     text << fmt::format("log {}\n", fmt::join(hashes, " "));
+  if (!record.logging_nodes.empty()) text << fmt::format("nodes {}\n", fmt::join(record.logging_nodes, " "));
   if (!record.run_id.empty()) text << "run " << record.run_id << '\n';
   if (const auto& write = record.pending_write) {
     text << fmt::format("write {} {} {} {} {} ", write->inode, write->offset, write->size, write->hash,
@@ -96,11 +98,17 @@ PrintRecord read_print_record(const Path& path) {
   if (!(file >> keyword >> keyword) || keyword != "branch") {
     if (const auto hashes = read_stopped_line_hashes(path.parent_path(), path.parent_path()); !hashes.empty())
       record.last_lines = cluster::align_logged_lines(hashes, record.line_count);
+    else if (record.line_count != 0)
+      record.logging_nodes = read_stopped_nodes(path.parent_path());
     return record;
   }
   file >> record.branch >> record.last_lines.command_hash >> keyword;
   if (keyword == "log") {
     record.last_lines.logged_hashes = read_hashes(file);
+    file >> keyword;
+  }
+  if (keyword == "nodes") {
+    std::ranges::copy(read_hashes(file), std::back_inserter(record.logging_nodes));
     file >> keyword;
   }
   if (keyword == "run") file >> record.run_id >> keyword;

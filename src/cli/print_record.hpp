@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/agent_config.hpp"
 #include "cluster/printed_lines.hpp"
 #include "platform/disk.hpp"
 
@@ -25,6 +26,8 @@ struct PrintRecord {
   cluster::LineHashes last_lines{};
   std::optional<PendingWrite> pending_write{};
   std::string run_id{};  ///< Of the run that has printed the lines. Empty if it is unknown.
+  /// If 0.4 has stopped the run and this machine has no log of it, the nodes that have one.
+  std::vector<NodeId> logging_nodes{};
 };
 
 /// Describes the next write of `text` to `descriptor`, which is the regular file `path`.

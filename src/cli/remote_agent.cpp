@@ -10,6 +10,7 @@
 
 #include "cli/heartbeat_sender.hpp"
 #include "cli/launcher.hpp"
+#include "cli/legacy_stop.hpp"
 #include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/remote_protocol.hpp"
@@ -97,7 +98,9 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
           get_allowed_core_count(),
           list_extra_directories(request.run_directory, request.index, request.node_count,
                                  request.is_resume || request.is_overwrite || !request.job_id.empty()),
-          needs_progress ? read_job_progress(request.job_id, request.run_directory, {}) : JobProgress{}};
+          needs_progress ? read_job_progress(request.job_id, request.run_directory, {}) : JobProgress{},
+          request.needs_logged_lines ? read_logged_line_hashes(request.run_directory, request.index)
+                                     : std::deque<std::uint64_t>()};
 }
 
 /// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.
@@ -131,7 +134,7 @@ void run_remote_agent() {
   auto [agent_input, agent_input_writer] = create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);
   // The agent receives these signals through a descriptor, so every thread must block them.
-  const Descriptor signals = block_signals({SIGTERM, SIGUSR1, SIGINT});
+  const Descriptor signals = cluster::block_signals({SIGTERM, SIGUSR1, SIGINT});
   prefetch_hosts(config.agent.nodes);
   auto [acknowledgements, acknowledgement_writer] = create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());

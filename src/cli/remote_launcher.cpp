@@ -129,6 +129,7 @@ class RemoteLauncher {
     request.index = id;
     request.port = address.port;
     request.is_restart = has_started_;
+    request.needs_logged_lines = !has_started_ && !recorder_.get_printer().get_logging_nodes().empty();
     send(id, serialize_line(request));
   }
 
@@ -139,6 +140,11 @@ class RemoteLauncher {
     for (const RemoteNode& node : nodes_) job_progress.merge(node.connection->reply->job_progress);
     plan_.prepare_start(job_progress, plan_.options);
     has_started_ = true;
+    for (const NodeId id : recorder_.get_printer().get_logging_nodes()) {
+      if (id >= nodes_.size() || nodes_[id].connection->reply->logged_line_hashes.empty()) continue;
+      recorder_.get_printer().adopt_logged_lines(nodes_[id].connection->reply->logged_line_hashes);
+      break;
+    }
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const SetupReply& reply = *nodes_[id].connection->reply;
       plan_.nodes[id].port = reply.port;
@@ -157,7 +163,7 @@ class RemoteLauncher {
     config.agent.listen_host = plan_.request.interface.empty() ? get_listen_host(host) : host;
     config.agent.extra_directories = connection.reply->extra_directories;
     config.agent.has_launcher = true;
-    config.agent.command_id = command_id_;
+    config.agent.command_id = plan_.options.command_id;
     config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);
     connection.configuration_time = get_time();
     send(id, cluster::encode_line(config));
@@ -274,8 +280,7 @@ class RemoteLauncher {
   std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
-  const std::string command_id_ = generate_command_id(plan_.options.job_id);
-  const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
+  const Descriptor signals_ = cluster::block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
   HeartbeatSender heartbeats_;         ///< Its thread inherits the blocked signals.
   Duration answer_time_ = get_time();  ///< Of the last line from any agent.
   bool has_started_ = false;

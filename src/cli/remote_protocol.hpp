@@ -5,6 +5,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -40,11 +41,13 @@ struct SetupRequest {
   bool is_restart = false;
   std::string job_id;  ///< Set if the launcher needs the JobProgress of the host.
   std::uint32_t umask = 0;
-  std::uint64_t stack_limit = 0;  ///< The launcher's soft RLIMIT_STACK. A host keeps a higher one.
+  std::uint64_t stack_limit = 0;    ///< The launcher's soft RLIMIT_STACK. A host keeps a higher one.
+  bool needs_logged_lines = false;  ///< See PrintRecord::logging_nodes.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, interface,
                                    run_directory, checkpoint_directory, command, metadata_store_endpoints, index,
-                                   node_count, port, is_resume, is_overwrite, is_restart, job_id, umask, stack_limit)
+                                   node_count, port, is_resume, is_overwrite, is_restart, job_id, umask, stack_limit,
+                                   needs_logged_lines)
 
 struct SetupReply {
   std::string error;  ///< Empty on success.
@@ -53,8 +56,10 @@ struct SetupReply {
   std::uint32_t core_count = 0;
   std::vector<std::string> extra_directories;  ///< See AgentConfig.
   JobProgress job_progress{};
+  std::deque<std::uint64_t> logged_line_hashes{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories, job_progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories, job_progress,
+                                   logged_line_hashes)
 
 /// The body of `reprise remote-agent`.
 [[noreturn]] void run_remote_agent();

@@ -74,6 +74,7 @@ int run_remote_nodes(RemotePlan plan) {
   RunOptions checked_options = options;
   checked_options.run_directory = fs::current_path();
   create_process_config(checked_options, plan.nodes, 0, 1);
+  options.command_id = generate_command_id(options);
   const RunOptions given_options = options;
   JobProgress job_progress = read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory);
   apply_job_progress(job_progress, plan.nodes.size(), options);

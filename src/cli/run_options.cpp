@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "cli/output_printer.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/shared_options.hpp"
@@ -80,6 +81,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.may_start_over = options.may_start_over;
   agent.resumed_run_id = options.resumed_run_id;
   agent.resume_name = options.resume_name;
+  agent.standard_output_path = read_standard_output_path();
   agent.kept_checkpoint_count = options.kept_checkpoint_count;
   agent.is_changed_program_accepted = options.is_changed_program_accepted;
   agent.is_math_portable = options.is_math_portable;

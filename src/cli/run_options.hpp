@@ -34,7 +34,8 @@ struct RunOptions {
   bool is_math_portable = false;
   bool is_overwrite = false;
   std::string job_id;
-  std::string resumed_run_id;                    ///< Set by apply_job_progress().
+  std::string command_id;      ///< A launcher generates it before apply_job_progress() changes the options.
+  std::string resumed_run_id;  ///< Set by apply_job_progress().
   std::vector<std::string> overwritten_run_ids;  ///< Set by delete_earlier_run().
   std::optional<double> checkpoint_interval_seconds;
   std::string standby = "auto";

@@ -26,6 +26,7 @@ class RunRecorder {
   [[nodiscard]] bool is_waiting_for_nodes() const { return status_.active_nodes.empty() && !status_.message.empty(); }
   /// Whether the reader of standard output has gone, or its disk is full.
   [[nodiscard]] bool has_output_failed() const { return !printer_.get_error().empty(); }
+  [[nodiscard]] OutputPrinter& get_printer() { return printer_; }
 
  private:
   void handle(const cluster::ErrorText& error);

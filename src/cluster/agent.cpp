@@ -7,6 +7,7 @@
 #include "cluster/coordinator.hpp"
 #include "cluster/epoch_search.hpp"
 #include "cluster/member_tree.hpp"
+#include "cluster/shared_options.hpp"
 #include "cluster/shutdown.hpp"
 
 namespace reprise::cluster {
@@ -39,14 +40,17 @@ class Agent {
     while (!is_done_) {
       const auto* search = std::get_if<EpochSearch>(&state_);
       const Duration wake_time = std::min(tick_time_, search != nullptr ? search->get_wake_time() : tick_time_);
-      if (const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time())))
+      const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time()));
+      node_.host.handle_interrupt([this](auto unprinted_index) { save_final_line_count(unprinted_index); });
+      if (delivery)
         delivery->message ? dispatch_message(delivery->peer, *delivery->message) : handle_lost_peer(*delivery);
       if (node_.get_time() >= tick_time_) handle_tick();
       process_events();
     }
     node_.peers.linger();
     const auto* shutdown = std::get_if<Shutdown>(&state_);
-    return shutdown != nullptr ? shutdown->get_outcome() : Outcome{0, stopped_exit_status, true, exit_message_, {}, {}};
+    if (shutdown != nullptr) return shutdown->get_outcome();
+    return {0, is_refused_ ? 1 : stopped_exit_status, !is_refused_, exit_message_, {}, {}};
   }
 
   /// Call after run(). Returns null unless the run continues without this node, and may need its copies.
@@ -57,6 +61,23 @@ class Agent {
 
  private:
   Membership* find_membership() { return std::get_if<Membership>(&state_); }
+
+  /// Tells a successor and a resume which lines this agent has printed. See Host::handle_interrupt().
+  void save_final_line_count(std::optional<std::uint64_t> unprinted_index) {
+    if (!node_.is_current) return;
+    NodeState& state = node_.state;
+    if (!std::holds_alternative<Shutdown>(state_)) {
+      node_.confirm_printed_lines();
+      state.printed_line_count = std::max(state.printed_line_count, unprinted_index.value_or(0));
+      if (node_.printed_lines.has_new_lines() && !unprinted_index)
+        state.failed_run_lines = node_.printed_lines.get_last_lines(false);
+    }
+    if (Membership* membership = find_membership(); membership != nullptr && membership->coordinator)
+      membership->member.announce_printed_lines(state.printed_line_count);
+    const std::uint64_t version = node_.save_state(SharedCopy::optional);
+    while (!node_.state_file.is_saved(version) && node_.state_file.get_error().empty())
+      node_.peers.receive(config_.get_heartbeat_interval());
+  }
 
   void dispatch_message(NodeId peer, const Message& message) {
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) return shutdown->handle_message(peer, message);
@@ -193,6 +214,19 @@ class Agent {
     if (++termination_tick_count_ > (is_recovering ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
   }
 
+  /// Returns why the command line of this agent does not fit the epoch of `start`.
+  [[nodiscard]] std::optional<std::string> find_command_conflict(const EpochStart& start) const {
+    const NodeId coordinator = start.active_nodes[0].node;
+    if (start.state.history.has_other_arguments(config_.shared_argument_hash)) {
+      return fmt::format(
+          "{} is running this program with other arguments; pass the same ones, or end all agents of that command "
+          "before --resume",
+          node_.describe(coordinator));
+    }
+    if (start.shared_options.empty()) return std::nullopt;
+    return compare_shared_options(coordinator, start.shared_options, config_.id, list_shared_options(config_));
+  }
+
   void handle_start(NodeId peer, const EpochStart& start) {
     const std::uint64_t epoch = start.state.epoch;
     if (find_membership() != nullptr && node_.state.last_epoch >= epoch) return;
@@ -205,6 +239,11 @@ class Agent {
     }
     const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
     if (epoch < node_.state.promised_epoch || !(rank || is_spare)) return;
+    if (auto message = find_command_conflict(start)) {
+      exit_message_ = *std::move(message);
+      is_refused_ = is_done_ = true;
+      return;
+    }
     termination_tick_count_ = 0;
     const bool is_new_branch = start.state.history.output_branch != node_.state.history.output_branch;
     if (!std::exchange(node_.is_current, true) || is_new_branch)
@@ -300,6 +339,7 @@ class Agent {
   std::string exit_message_;
   std::uint32_t termination_tick_count_ = 0;
   bool may_hold_last_copies_ = false;  ///< See EpochState::are_copies_leaving.
+  bool is_refused_ = false;            ///< `exit_message_` is an error.
   bool is_done_ = false;
 };
 

@@ -56,9 +56,11 @@ struct AgentConfig {
   bool is_math_portable = false;                  ///< The user has disabled the math library's FMA variants.
   bool has_fma = true;                            ///< The math library would use them on this machine.
   std::uint64_t command_hash = 0;                 ///< See hash_command().
-  std::uint64_t argument_hash = 0;                ///< Of the arguments and `is_changed_program_accepted`.
+  std::uint64_t argument_hash = 0;                ///< Of the program's path and arguments.
+  std::uint64_t shared_argument_hash = 0;         ///< Without the program's path, which may differ between machines.
   std::deque<std::uint64_t> stopped_line_hashes;  ///< From cli::read_stopped_line_hashes(), without a launcher.
   std::uint32_t task_thread_count = 1;            ///< The program's OMP_NUM_THREADS.
+  std::string standard_output_path;               ///< Of the launcher or `reprise node`, if that is a regular file.
   bool should_wait_for_debugger = false;
   RuntimeOptions options;
   bool is_shared_memory_enabled = false;
@@ -77,6 +79,8 @@ struct AgentConfig {
   std::string machine_name;         ///< Tells the machines of two local runs apart, whose addresses are equal.
   std::uint64_t journal_epoch = 0;  ///< The last one that has changed files. A copy of `directory` may have run it.
 
+  /// Equal if a `reprise node` command repeats another one.
+  [[nodiscard]] std::uint64_t get_repeat_hash() const { return argument_hash + (is_changed_program_accepted ? 1 : 0); }
   /// The directory that holds the run's checkpoints. A copy of it has another path, or is on another machine.
   [[nodiscard]] std::string get_location() const {
     if (!shared_directory.empty()) return (Path(shared_directory) / "").lexically_normal();

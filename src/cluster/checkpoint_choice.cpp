@@ -37,6 +37,10 @@ bool is_checkpoint_choosable(const EpochState& state) {
   return state.checkpoint && state.checkpoint->get_record().epoch < state.history.first_epoch;
 }
 
+bool is_selection_pending(const EpochState& state) {
+  return is_checkpoint_choosable(state) && state.history.checkpoint_choice.index != 0;
+}
+
 CommitRecord get_chosen_record(const EpochState& state) {
   return select_checkpoint(state.checkpoint.value().get_record(),
                            is_checkpoint_choosable(state) ? state.history.checkpoint_choice : CheckpointChoice{});
@@ -47,16 +51,19 @@ OutputPosition get_chosen_output(const EpochState& state) {
   return find_output(list_outputs(checkpoint), get_chosen_record(state).id, checkpoint.output);
 }
 
-std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, EpochState& state) {
+std::optional<std::string> choose_first_checkpoint(EpochState& state) {
   if (!state.checkpoint) return std::nullopt;
   const CommitRecord record = state.checkpoint->get_record();
   const bool has_ended = record.epoch == state.history.end_epoch;
   CheckpointChoice& choice = state.history.checkpoint_choice;
   try {
-    choice.index = find_checkpoint(record, config.resume_name);
+    choice.index = find_checkpoint(record, state.history.resume_name);
     // The output position of a failed run's final checkpoint follows its error message, so lines would be repeated.
-    if (has_ended && state.history.end_exit_status != 0 && !record.retained.empty() && config.resume_name.empty())
-      choice.index = 1;
+    const auto ancestor = std::ranges::find_if(
+        record.retained, [&](const CheckpointId& id) { return is_descendant(record.id, id, record.forks); });
+    if (has_ended && state.history.end_exit_status != 0 && ancestor != record.retained.end() &&
+        state.history.resume_name.empty())
+      choice.index = 1 + (ancestor - record.retained.begin());
     // A run that has ended prints its last lines again.
     choice.is_before_call = has_ended && choice.index == 0;
   } catch (const Error& error) {
@@ -65,13 +72,16 @@ std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, Ep
   return std::nullopt;
 }
 
-bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch& mismatch, EpochState& state) {
+bool choose_next_checkpoint(const CheckpointMismatch& mismatch, EpochState& state) {
   if (!is_checkpoint_choosable(state)) return false;
-  const std::vector<CheckpointId> ids = list_checkpoints(state.checkpoint.value().get_record());
+  const CommitRecord record = state.checkpoint.value().get_record();
+  const std::vector<CheckpointId> ids = list_checkpoints(record);
   CheckpointChoice& choice = state.history.checkpoint_choice;
-  const std::size_t end = config.resume_name.empty() ? ids.size() : choice.index + 1;
+  const std::size_t end = state.history.resume_name.empty() ? ids.size() : choice.index + 1;
   for (std::uint32_t index = choice.index; index < end; ++index) {
     const CheckpointId& id = ids.at(index);
+    // The digest does not cover task code or the iterations that loop state skips, so another branch may seem to match.
+    if (index != choice.index && !is_descendant(record.id, id, record.forks)) continue;
     // A longer run does not finish there, nor repeat a request that follows the last step.
     const bool is_before_call =
         is_at_end(id.kind) || (id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position);

@@ -21,6 +21,12 @@ std::optional<std::uint64_t> CheckpointCommitter::get_requested_position() const
   return decode_commit_record(requested_record_).value().id.position;
 }
 
+bool CheckpointCommitter::is_committing_selection() const {
+  if (state_.history.checkpoint_choice.index == 0) return false;
+  if (is_selection_pending(state_)) return !requested_record_.empty() || next_checkpoint_;
+  return state_.sequence == 2 && !state_.is_acknowledged;
+}
+
 void CheckpointCommitter::begin_commit(const OutputPosition& output) {
   next_checkpoint_ = create_checkpoint(state_.checkpoint, std::exchange(requested_record_, {}), output);
   next_checkpoint_->lineage = {state_.epoch, state_.history.commands};
@@ -34,7 +40,29 @@ void CheckpointCommitter::distribute_checkpoint() {
   member_.apply_state(std::move(state));
 }
 
+bool CheckpointCommitter::verify_shared_directory() {
+  if (is_shared_directory_verified_) return true;
+  std::optional<NodeId> witness;
+  bool has_all_answers = true;
+  for (const auto& [id, child] : member_.get_children()) {
+    if (!child.is_spare || !member_.is_shared_directory_witness(id)) continue;
+    witness = id;
+    const std::optional<bool>& is_visible = child.subtree.progress.is_shared_state_visible;
+    has_all_answers &= is_visible.has_value();
+    is_shared_directory_verified_ |= is_visible.value_or(false);
+  }
+  if (!witness || is_shared_directory_verified_) return true;
+  if (has_all_answers) {
+    fatal_error_ = fmt::format(
+        "node {} has written its state to {}, but node {} does not see it; --checkpoint-directory must be on a file "
+        "system that every node has mounted",
+        node_.config.id, node_.config.shared_directory, *witness);
+  }
+  return false;
+}
+
 void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
+  if (next_checkpoint_ && !verify_shared_directory()) return;
   if (is_metadata_store_bypassed_) {
     // As after the loss of etcd's quorum, the members' promises fence the commit and their disks hold the record.
     if (next_checkpoint_) distribute_checkpoint();

@@ -25,11 +25,17 @@ class CheckpointCommitter {
   void drive_store(const SubtreeProgress& progress);
   /// Returns the state that acknowledges the epoch's checkpoint, once enough members have saved it.
   [[nodiscard]] std::optional<EpochState> find_acknowledged_state(const SubtreeProgress& progress) const;
-  /// Why the run must end without a further checkpoint. Empty unless the metadata store is unusable.
+  /// Whether the commit is in progress that makes an earlier checkpoint the newest. A program that resumes from a final
+  /// checkpoint does not wait for its acknowledgement.
+  [[nodiscard]] bool is_committing_selection() const;
+  /// Why the run must end without a further checkpoint. Empty unless the metadata store or the shared directory is
+  /// unusable.
   [[nodiscard]] const std::string& get_fatal_error() const { return fatal_error_; }
 
  private:
   void distribute_checkpoint();
+  /// Whether a commit may proceed: a witness sees the shared directory, or there is none. Fails if all of them do not.
+  bool verify_shared_directory();
   /// Whether spares have saved the record where the active nodes are on fewer machines than a checkpoint's copies.
   [[nodiscard]] bool has_required_copies() const;
 
@@ -38,6 +44,7 @@ class CheckpointCommitter {
   const EpochState& state_ = member_.get_state();
   Duration start_time_;
   bool is_metadata_store_bypassed_ = false;
+  bool is_shared_directory_verified_ = false;
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
   std::string metadata_store_error_;

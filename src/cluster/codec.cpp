@@ -25,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_
                                                 end_epoch, end_exit_status, peak_rss_bytes, has_followers,
                                                 are_outputs_synchronous, are_launches_synchronous, has_single_worker,
                                                 output_branch, parent_branch_line_count, superseding_epoch,
-                                                has_late_nodes, has_runtime, command_change_epoch, resume_name)
+                                                has_late_nodes, has_runtime, command_change_epoch, resume_name,
+                                                shared_argument_hash, argument_hash, checkpoint_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
@@ -35,17 +36,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch, reporter)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id,
+                                   rank_zero_id, is_mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
                                    is_metadata_store_member_running, failure, silent_neighbours, shared_options,
-                                   run_time, is_overwrite, is_relocated, command_id, resume_name, may_have_survivors)
+                                   run_time, is_overwrite, is_relocated, command_id, resume_name, may_have_survivors,
+                                   state_scope, shared_argument_hash, coordinator_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
-                                   removed_nodes, shared_options)
+                                   removed_nodes, shared_options, shared_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
                                    metadata_store, failure, last_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
@@ -53,13 +56,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored,
                                    are_copies_leaving)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
+                                   shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time, has_checkpoints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_count, failed_metadata_store_members, storage_status, storage_progress,
-                                   is_all_standing_by, standby_state)
+                                   is_all_standing_by, standby_state, is_shared_state_visible)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -82,7 +86,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, liste
                                    failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
                                    has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,
                                    is_failure_timeout_adaptive, standby_mode, core_percent, task_thread_count,
-                                   should_wait_for_debugger, resumed_run_id)
+                                   should_wait_for_debugger, standard_output_path, resumed_run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 

@@ -18,7 +18,10 @@ constexpr Duration silent_peer_period = std::chrono::minutes(1);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
-  if (state.checkpoint) {
+  if (is_selection_pending(state) && !state.history.resume_name.empty()) {
+    outcome.message = fmt::format("stopped before the checkpoint {0} was restored; pass --resume-from {0} to continue",
+                                  state.history.resume_name);
+  } else if (state.checkpoint) {
     outcome.message = fmt::format("stopped at the checkpoint at task {}; pass --resume to continue",
                                   state.history.acknowledged_task_count);
   }
@@ -191,8 +194,9 @@ void Coordinator::check_end(const SubtreeState& total) {
     outcome->message += state_.checkpoint ? "saved the checkpoint; pass --resume to continue"
                                           : "it had before the restart; check the program and the inputs of its script";
   }
-  if (!outcome && progress.is_all_exited) {
+  if (!outcome && progress.is_all_exited && !committer_.is_committing_selection()) {
     outcome = progress.has_stopped ? create_stop_outcome(state_) : Outcome{state_.epoch, 0, false, "", {}, {}};
+    outcome->rank_zero_id = node_.config.id;
     if (!progress.has_stopped) output_.finish();
   }
   if (!outcome && !committer_.get_fatal_error().empty()) {

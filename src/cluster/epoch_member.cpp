@@ -1,6 +1,7 @@
 #include "cluster/epoch_member.hpp"
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/member_tree.hpp"
+#include "cluster/shared_options.hpp"
 
 #include <fmt/format.h>
 
@@ -238,7 +239,10 @@ void EpochMember::flush_diagnostics() {
 }
 
 void EpochMember::send_start(NodeId spare) {
-  node_.peers.send(spare, EpochStart{start_.claim_token, start_.active_nodes, printed_line_count_, state_});
+  node_.peers.send(
+      spare,
+      EpochStart{
+          start_.claim_token, start_.active_nodes, printed_line_count_, state_, {}, list_shared_options(node_.config)});
 }
 
 void EpochMember::add_spares(const std::vector<Member>& spares) {
@@ -352,6 +356,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
     total.checkpoint_cost = program_->get_checkpoint_cost();
   } else {
     total.progress.standby_state = get_standby_state();
+    total.progress.is_shared_state_visible = is_shared_state_visible_;
   }
   total.heartbeat_delay = node_.timeout.get_own_delay();
   for (const auto& [id, child] : children_) {
@@ -369,7 +374,19 @@ void EpochMember::report_to_parent(bool is_forced) {
   }
 }
 
+bool EpochMember::is_shared_directory_witness(NodeId spare) const {
+  const AgentConfig& config = node_.config;
+  const std::string& host = config.nodes[start_.active_nodes[0].node].host;
+  const auto is_on_host = [&](NodeId node) { return config.nodes[node].host == host; };
+  return !config.shared_directory.empty() && !is_on_host(spare) &&
+         std::ranges::all_of(start_.active_nodes, is_on_host, &Member::node);
+}
+
 void EpochMember::process_events() {
+  // The first acknowledgement follows the coordinator's write to the shared directory.
+  if (!rank_ && !is_shared_state_visible_ && (state_.is_acknowledged || state_.sequence > 1) &&
+      is_shared_directory_witness(node_.config.id))
+    is_shared_state_visible_ = has_shared_state(node_.platform.get_disk(), node_.config, node_.state);
   if (node_.state_file.is_saved(state_version_)) {
     if (!node_.fallback_state) saved_sequence_ = state_.sequence;
   } else if (const std::string error = node_.state_file.get_error(); !error.empty()) {

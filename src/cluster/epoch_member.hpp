@@ -69,6 +69,9 @@ class EpochMember {
   [[nodiscard]] RunStatus create_status() const;
   /// Combines this node with the active nodes below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;
+  /// Whether `spare` checks that the directory of the checkpoints is shared. Rank 0 looks for the packs of the other
+  /// active nodes, which proves nothing if all of them are on its machine.
+  [[nodiscard]] bool is_shared_directory_witness(NodeId spare) const;
 
   // For rank 0.
 
@@ -126,6 +129,7 @@ class EpochMember {
   /// See Heartbeat.
   bool has_checkpoints_ = node_.config.is_checkpoint_interval_adaptive || node_.config.checkpoint_interval.count() != 0;
   bool is_end_relayed_ = false;
+  std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.
   std::optional<Failure> failure_;
 };
 

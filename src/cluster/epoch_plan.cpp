@@ -8,6 +8,7 @@
 #include <span>
 
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/shared_options.hpp"
 #include "cluster/state_file.hpp"
 
 namespace reprise::cluster {
@@ -21,33 +22,42 @@ constexpr std::uint32_t link_failures_before_exclusion = 2;
 
 constexpr Duration default_startup_timeout = std::chrono::seconds(30);
 
-/// Whether the nodes of the machines that have a voter are a quorum without `damaged_count` restarted machines. One
-/// disk holds the states of all nodes of its machine. True if all machines have a voter, since no other disk can
-/// appear.
+/// Whether the nodes whose states the voters report are a quorum without `damaged_count` restarted machines. One disk
+/// holds the states of all nodes of its machine. True if no further state can help: all are reported, all are on a
+/// shared file system, or all machines have a voter and one of them is a quorum by itself.
 template <class Predicate>
 bool has_intact_machines(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
                          std::size_t damaged_count) {
   struct Machine {
     std::size_t node_count = 0;
     bool has_node_zero = false;
-    bool has_voter = false;
     bool is_current = false;
     auto operator<=>(const Machine&) const = default;
   };
-  std::map<std::string_view, Machine> machines_by_host;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    Machine& machine = machines_by_host[config.nodes[node].host];
-    ++machine.node_count;
-    machine.has_node_zero |= node == 0;
-    if (!responses.contains(node) || !is_voter(responses.at(node))) continue;
-    machine.has_voter = true;
-    machine.is_current |= responses.at(node).is_current;
-  }
+  std::map<std::string_view, std::vector<NodeId>> nodes_by_host;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) nodes_by_host[config.nodes[node].host].push_back(node);
   std::multiset<Machine, std::greater<>> present_machines;
-  for (const auto& [host, machine] : machines_by_host) {
-    if (machine.has_voter) present_machines.insert(machine);
+  std::size_t reported_count = 0;
+  bool has_quorum_machine = false;
+  bool has_separate_disk = false;
+  for (const auto& [host, nodes] : nodes_by_host) {
+    has_quorum_machine |= config.is_quorum(nodes.size(), nodes[0] == 0);
+    Machine machine;
+    bool is_complete = false;
+    for (const NodeId node : nodes) {
+      if (!responses.contains(node) || !is_voter(responses.at(node))) continue;
+      const ProbeResponse& response = responses.at(node);
+      machine = {machine.node_count + 1, machine.has_node_zero || node == 0, machine.is_current || response.is_current};
+      is_complete |= response.state_scope == StateScope::machine;
+      has_separate_disk |= response.state_scope != StateScope::run;
+    }
+    if (is_complete) machine = {nodes.size(), nodes[0] == 0, machine.is_current};
+    if (machine.node_count != 0) present_machines.insert(machine);
+    reported_count += machine.node_count;
   }
-  if (present_machines.size() == machines_by_host.size()) return true;
+  if (reported_count == config.nodes.size() || !has_separate_disk ||
+      (has_quorum_machine && present_machines.size() == nodes_by_host.size()))
+    return true;
   Machine intact;
   for (const Machine& machine : present_machines) {
     if (!machine.is_current && damaged_count > 0) {
@@ -193,6 +203,12 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
       unassigned.push_back(member);
     }
   }
+  // With the hosts in another order, another node has the disk of the former rank 0. Once the program has ended,
+  // the outputs there have no copies.
+  const auto successor = std::ranges::find_if(unassigned, [&](const Member& member) {
+    return start.state.history.end_epoch != 0 && promises.at(member.node).coordinator_epoch == last_epoch;
+  });
+  if (!ranks[0] && successor != unassigned.end()) std::rotate(unassigned.begin(), successor, successor + 1);
   auto next = unassigned.begin();
   for (const auto& rank : ranks) start.active_nodes.push_back(rank ? *rank : *next++);
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());
@@ -208,7 +224,16 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   append_command(history.commands, {state.epoch, config.command_id.empty() ? proposal.claim_token : config.command_id});
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
-  history.resume_name = config.resume_name;
+  if (!config.has_launcher) history.shared_argument_hash = config.shared_argument_hash;
+  const bool is_interrupted = is_checkpoint_choosable(state);
+  history.argument_hash = config.argument_hash;
+  history.checkpoint_argument_hash =
+      is_interrupted ? state.history.checkpoint_argument_hash : state.history.argument_hash;
+  // The newest checkpoint belongs to another branch than the interrupted --resume-from that this command repeats.
+  const bool continues_selection = config.resume_name.empty() && is_interrupted &&
+                                   state.history.argument_hash == config.argument_hash &&
+                                   history.checkpoint_argument_hash != config.argument_hash;
+  history.resume_name = continues_selection ? state.history.resume_name : config.resume_name;
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
   history.superseding_epoch = state.history.superseding_epoch;
@@ -256,12 +281,27 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
 std::optional<std::string> find_option_conflict(const ProbeResponses& promises) {
   const auto& [first_node, first_promise] = *promises.begin();
   for (const auto& [node, promise] : promises) {
-    const auto option = std::ranges::mismatch(promise.shared_options, first_promise.shared_options).in1;
-    if (option == promise.shared_options.end()) continue;
-    return fmt::format("{} differs between node {} and node {}, but must be equal on all nodes", option->first,
-                       first_node, node);
+    if (auto message = compare_shared_options(first_node, first_promise.shared_options, node, promise.shared_options))
+      return message;
   }
   return std::nullopt;
+}
+
+/// Sets `history.shared_argument_hash` for a new command. Returns the message that refuses the command instead, if only
+/// some of its nodes have the arguments with `previous_hash`.
+std::optional<std::string> choose_shared_arguments(const ProbeResponses& promises,
+                                                   std::optional<std::uint64_t> previous_hash, RunHistory& history) {
+  std::map<std::uint64_t, NodeId> nodes_by_hash;
+  for (const auto& [node, promise] : promises) {
+    if (!promise.is_current) nodes_by_hash.emplace(promise.shared_argument_hash, node);
+  }
+  history.shared_argument_hash = nodes_by_hash.size() == 1 ? std::optional(nodes_by_hash.begin()->first) : std::nullopt;
+  if (history.shared_argument_hash || !previous_hash || !nodes_by_hash.contains(*previous_hash)) return std::nullopt;
+  const NodeId unchanged_node = nodes_by_hash.extract(*previous_hash).mapped();
+  return fmt::format(
+      "node {} has the program arguments of the previous command, but node {} has others; start all nodes with the "
+      "same arguments",
+      unchanged_node, nodes_by_hash.begin()->second);
 }
 
 /// Whether `state` counts the printed lines of another command or branch than `history`, or of a completed run. Its
@@ -329,7 +369,7 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     return run.has_member(promise) && promise.state.history.first_epoch == quorum.history.first_epoch;
   };
   const auto has_equal_command = [&](const ProbeResponse& promise) {
-    return is_of_command(promise) && promise.state.command_hash == config.argument_hash;
+    return is_of_command(promise) && promise.state.command_hash == config.get_repeat_hash();
   };
   const auto has_outcome = [&](const ProbeResponse& promise) {
     return is_of_command(promise) && promise.state.has_command_ended();
@@ -447,12 +487,15 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   if (!state.checkpoint || (!quorum.rollback_warning && state.checkpoint->get_record().epoch >= history.first_epoch))
     history.superseding_epoch = state.epoch;
   const std::optional<Failure>& failure = quorum.summary.failure;
-  if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
+  if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(state))
     return create_failure_outcome(0, *message);
-  if (failure && failure->mismatch && !choose_next_checkpoint(config, *failure->mismatch, state))
-    return create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
+  if (failure && failure->mismatch && !choose_next_checkpoint(*failure->mismatch, state)) {
+    Outcome outcome = create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
+    outcome.is_mismatch = true;
+    return outcome;
+  }
   if (const bool is_fallback = failure && failure->mismatch; is_fallback || !is_in_progress)
-    choose_output_branch(quorum.history, is_fallback || !config.resume_name.empty(), start);
+    choose_output_branch(quorum.history, is_fallback || !history.resume_name.empty(), start);
   if (!is_in_progress && !is_resume) start.printed_line_count = 0;
 
   const bool is_handover = failure && failure->kind == Failure::Kind::handover;
@@ -472,14 +515,31 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
     quorum.has_current_node = quorum.is_restart = false;
     quorum.summary.failure.reset();
   }
+  const auto has_other_arguments = [](const RunHistory& history, const ProbeResponse& promise) {
+    return history.has_other_arguments(promise.shared_argument_hash);
+  };
+  // An agent of the previous command may have announced a run in progress, and have ended since.
+  if (has_any(promises, std::bind_front(has_other_arguments, quorum.history))) quorum.is_restart = false;
   EpochProposal usable_proposal = proposal;
   if (is_stored_checkpoint_lost(config, proposal, promises)) usable_proposal.stored_checkpoint.reset();
   EpochPlan plan = plan_epoch_state(command_config, usable_proposal, quorum);
-  if (auto* start = std::get_if<EpochStart>(&plan)) {
-    assign_roles(config, promises, quorum.last_epoch, *start);
-    RunHistory& history = start->state.history;
-    if (history.first_epoch == proposal.epoch) history.has_late_nodes = promises.size() < config.nodes.size();
+  auto* start = std::get_if<EpochStart>(&plan);
+  if (start == nullptr) return plan;
+  RunHistory& history = start->state.history;
+  const bool is_new_command = history.first_epoch == proposal.epoch;
+  if (is_new_command && !config.has_launcher) {
+    if (auto message = choose_shared_arguments(promises, quorum.history.shared_argument_hash, history))
+      return create_failure_outcome(0, *std::move(message));
   }
+  ProbeResponses members = promises;
+  std::erase_if(members, [&](const auto& entry) { return has_other_arguments(history, entry.second); });
+  if (members.empty()) return create_failure_outcome(0, "no node has the program arguments of the command in progress");
+  assign_roles(config, members, quorum.last_epoch, *start);
+  // As spares, the other agents receive the EpochStart, which makes them exit.
+  for (const auto& [node, promise] : promises) {
+    if (!members.contains(node)) start->state.spares.push_back({node, promise.incarnation});
+  }
+  if (is_new_command) history.has_late_nodes = members.size() < config.nodes.size();
   return plan;
 }
 

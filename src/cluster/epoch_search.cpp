@@ -105,22 +105,15 @@ void EpochSearch::postpone_election(Duration delay) {
 }
 
 ProbeResponse EpochSearch::create_response() const {
-  return {node_.incarnation,
-          node_.is_current,
-          config_.is_resume,
-          node_.is_restart,
-          node_.state,
-          node_.get_metadata_store_config(),
-          node_.is_metadata_store_member_running(),
-          failure_,
-          silent_neighbours_,
-          list_shared_options(config_),
-          node_.get_run_time(),
-          config_.is_overwrite,
-          !node_.state.location.empty() && node_.state.location != config_.get_location(),
-          node_.command_id,
+  return {node_.incarnation, node_.is_current, config_.is_resume, node_.is_restart, node_.state,
+          node_.get_metadata_store_config(), node_.is_metadata_store_member_running(), failure_, silent_neighbours_,
+          list_shared_options(config_), node_.get_run_time(), config_.is_overwrite,
+          !node_.state.location.empty() && node_.state.location != config_.get_location(), node_.command_id,
           config_.resume_name,
-          node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended()};
+          node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended(),
+          // The other nodes of this machine may have saved states since this agent has started.
+          node_.is_current && node_.state_scope == StateScope::machine ? StateScope::node : node_.state_scope,
+          config_.shared_argument_hash, node_.coordinator_epoch};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {

@@ -41,6 +41,8 @@ class Program {
   virtual bool is_suspended() = 0;
   /// The last lines that take_event() has returned, numbered from the start of the process.
   virtual OutputTracker get_recent_output() { return OutputTracker(std::nullopt); }
+  /// All lines and all ErrorText that take_event() has returned are printed.
+  virtual void confirm_printed_text() {}
 };
 
 /// A member of the metadata store. The destructor kills it and deletes its data.
@@ -119,6 +121,9 @@ class Host {
   virtual bool has_pending_lines() = 0;
   /// Whether the agent has received SIGTERM.
   virtual bool is_termination_requested() = 0;
+  /// Does nothing unless an agent without a launcher has received SIGINT. Then it waits for the emitted lines, calls
+  /// `save_line_count` with the index of the first one that is left unprinted, if any, and ends the process.
+  virtual void handle_interrupt(const std::function<void(std::optional<std::uint64_t>)>& /*save_line_count*/) {}
   /// Deletes the files of the run that `run` has overwritten from the node's directory, except for the agent's state.
   /// With `is_first`, no other node is in `run` yet, and the files that all nodes share are deleted too.
   virtual void delete_earlier_run(const RunHistory& /*run*/, bool /*is_first*/) {}

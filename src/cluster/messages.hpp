@@ -105,6 +105,15 @@ struct RunHistory : RunIdentity {
   std::string resume_name;      ///< The `--resume-from` of the command that started `first_epoch`.
   bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
   bool has_runtime = false;     ///< Some program has created its Runtime before the first checkpoint.
+  /// Set if it was equal on all `reprise node` agents of `first_epoch`. An agent with another one is then refused.
+  std::optional<std::uint64_t> shared_argument_hash{};
+  /// The AgentConfig::argument_hash of the latest command, unless that has matched no checkpoint.
+  std::optional<std::uint64_t> argument_hash{};
+  std::optional<std::uint64_t> checkpoint_argument_hash{};  ///< That of the last earlier command with a commit.
+
+  [[nodiscard]] bool has_other_arguments(std::uint64_t hash) const {
+    return shared_argument_hash.value_or(hash) != hash;
+  }
 };
 
 /// Names the keys of a run in the metadata store.
@@ -130,7 +139,7 @@ struct NodeState {
   LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
   std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
   CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
-  std::optional<std::uint64_t> command_hash{};  ///< The `argument_hash` of the `reprise node` in `last_epoch`.
+  std::optional<std::uint64_t> command_hash{};  ///< AgentConfig::get_repeat_hash() in `last_epoch`.
   std::optional<bool> are_outputs_local{};      ///< In `last_epoch`. Empty up to version 0.4.0.
 
   /// Whether the agent has received the outcome of the command that ran `last_epoch`.
@@ -205,9 +214,11 @@ struct Outcome {
   std::string message;
   RunReport report;
   std::vector<Recovery> recoveries;
-  std::string run_id{};  ///< Set if the program has run.
+  std::string run_id{};     ///< Set if the program has run.
+  NodeId rank_zero_id = 0;  ///< Set if the program has succeeded.
   /// The program has succeeded, but other nodes may be repeating its work, and need the run's files. It is not sent.
   bool is_unconfirmed = false;
+  bool is_mismatch = false;  ///< The program matches none of the checkpoints that the command may choose.
 };
 
 // Election
@@ -232,6 +243,12 @@ struct Probe {
   bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
   CommandEnd command_end{};
 };
+/// Whose saved states a restarted agent's state stands for.
+enum class StateScope : std::uint8_t {
+  node,
+  machine,  ///< It has merged those of all nodes of its machine.
+  run       ///< They are on a file system that the machines share, so no machine's disk holds any.
+};
 /// The answer to a Probe.
 struct ProbeResponse {
   std::uint64_t incarnation = 0;
@@ -250,6 +267,9 @@ struct ProbeResponse {
   std::string command_id{};   ///< With `is_restart`, the command within which the agent has started, if it is known.
   std::string resume_name{};  ///< See AgentConfig.
   bool may_have_survivors = false;  ///< The agent has crashed within its command, whose end it has not seen.
+  StateScope state_scope = StateScope::machine;
+  std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
+  std::uint64_t coordinator_epoch = 0;     ///< See find_coordinator_epoch().
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -272,6 +292,7 @@ struct SuccessionRequest {
   std::vector<Member> available_spares;                   ///< Those that a further attempt may give a rank.
   std::vector<NodeId> removed_nodes{};                    ///< They did not answer an earlier attempt.
   std::map<std::string, std::uint64_t> shared_options{};  ///< Those of node 0, for the first epoch.
+  std::uint64_t shared_argument_hash = 0;                 ///< The same.
 
   [[nodiscard]] bool is_first() const { return epoch == 1; }
 };
@@ -324,6 +345,8 @@ struct EpochStart {
   std::uint64_t printed_line_count = 0;
   EpochState state;
   LineHashes last_lines{};  ///< Those of the user's previous command.
+  /// Those of the coordinator, for a spare that joins without an election.
+  std::map<std::string, std::uint64_t> shared_options{};
 };
 struct Heartbeat {
   std::uint64_t epoch = 0;
@@ -358,6 +381,8 @@ struct SubtreeProgress {
   std::vector<std::string> failed_metadata_store_members;
   std::string storage_status;
   std::string storage_progress;
+  /// Of a spare: whether it finds the coordinator's state in the shared directory. Empty until it has looked.
+  std::optional<bool> is_shared_state_visible;
   bool operator==(const SubtreeProgress&) const = default;
 };
 /// Sent up the tree as the heartbeat of a child.

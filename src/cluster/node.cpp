@@ -70,7 +70,7 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
   state.location = config.get_location();
   state.are_outputs_local = config.output_location == OutputLocation::local;
-  state.command_hash = config.has_launcher ? std::nullopt : std::optional(config.argument_hash);
+  state.command_hash = config.has_launcher ? std::nullopt : std::optional(config.get_repeat_hash());
   if (fallback_state && !(fallback_state->checkpoint && fallback_state->history.run_id == epoch.history.run_id &&
                           is_checkpoint_choosable(epoch) &&
                           is_newer(epoch.checkpoint->get_record(), fallback_state->checkpoint->get_record()) &&

@@ -56,11 +56,14 @@ class Node {
   const Credentials credentials;
   const std::uint64_t incarnation;
   NodeState state;
+  /// Of `state` as it was loaded.
+  const StateScope state_scope = find_state_scope(platform.get_disk(), config, state);
+  const std::uint64_t coordinator_epoch = find_coordinator_epoch(platform.get_disk(), config, state);
   /// The state with which `--resume` has found this node. It stays on disk until the files of a newer record have been
   /// found, since that may come from the one disk on which a backup was not restored.
   std::optional<NodeState> fallback_state;
   /// This agent repeats the command of one that has crashed.
-  const bool is_repeated_command = config.has_crashed && state.command_hash == config.argument_hash;
+  const bool is_repeated_command = config.has_crashed && state.command_hash == config.get_repeat_hash();
   bool is_current = false;                     ///< See ProbeResponse::is_current.
   bool is_restart = config.is_restart;         ///< This agent has started within a run, which then needs no `--resume`.
   std::string command_id = config.command_id;  ///< Of the command that is in progress, if this agent knows it.

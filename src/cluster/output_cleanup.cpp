@@ -21,6 +21,15 @@ bool has_later_checkpoint(const storage::StoredState& state, storage::ReleasePoi
          });
 }
 
+/// Whether `state` keeps a named checkpoint that may precede a takeover. The machine of the last rank 0 then lacks the
+/// versions of its outputs that were replaced in between, so a branch needs their copies.
+bool has_checkpoint_before_takeover(const storage::StoredState& state, const Outcome& outcome) {
+  const std::optional<CommitRecord> record = decode_commit_record(state.record);
+  return record && outcome.rank_zero_id != 0 && std::ranges::any_of(record->retained, [&](const CheckpointId& id) {
+           return !id.name.empty() && id.origin_epoch < outcome.epoch;
+         });
+}
+
 }  // namespace
 
 void clean_up_outputs(Disk& disk, const AgentConfig& config, const Outcome& outcome) {
@@ -38,7 +47,7 @@ void clean_up_outputs(Disk& disk, const AgentConfig& config, const Outcome& outc
       const Path pack_directory = Path(directory) / storage::pack_directory_name;
       released = std::max(released, storage::read_release_point(disk, pack_directory, outcome.run_id));
     }
-    if (has_later_checkpoint(state, released)) return;
+    if (has_later_checkpoint(state, released) || has_checkpoint_before_takeover(state, outcome)) return;
     for (const std::string& directory : directories)
       storage::release_output_copies(disk, Path(directory) / storage::pack_directory_name, outcome.run_id,
                                      {outcome.epoch});

@@ -101,6 +101,7 @@ std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::ui
     synced_line_count_ = mark->line_count;
     node_.host.emit_event(OutputLines{});
   }
+  if (tracker_.get_pending_bytes() == 0 && is_printed(0)) member_.get_program().confirm_printed_text();
   if (mark && !is_printed(mark->line_count)) mark.reset();
   if (is_draining ? mark.has_value() : was_blocked && !is_blocked()) node_.peers.wake();
   if (mark) mark->branch = member_.get_state().history.output_branch;

@@ -39,6 +39,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.epoch_token = active_nodes.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
   config.is_output_followed = state.checkpoint && rank == 0 && get_chosen_output(state).is_followed;
+  config.has_resume_name = !state.history.resume_name.empty();
   config.can_reject_checkpoint = is_checkpoint_choosable(state);
   config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
   config.checkpoint_interval = agent.checkpoint_interval;

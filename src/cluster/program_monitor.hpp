@@ -20,6 +20,7 @@ class ProgramMonitor {
   /// Call once in each heartbeat interval.
   void handle_tick();
   void send_command(const ProgramCommand& command);
+  void confirm_printed_text() { program_->confirm_printed_text(); }
   /// Rank 0 only.
   void request_checkpoint(CheckpointService::Request request = CheckpointService::Request::checkpoint);
 

@@ -24,7 +24,9 @@ Shutdown::Shutdown(Node& node, Outcome outcome, const Route& route)
 
 void Shutdown::record_outcome() {
   node_.standbys.clear();
-  if (record_program_end(outcome_, node_.state)) node_.save_state();
+  const bool is_refused = outcome_.is_mismatch && node_.is_current;
+  if (is_refused) node_.state.history.argument_hash.reset();
+  if (record_program_end(outcome_, node_.state) || is_refused) node_.save_state();
   node_.host.emit_event(outcome_);
   if (node_.config.has_launcher || !node_.is_current) return;
   if (!outcome_.run_id.empty()) node_.state.command_end = {node_.command_id, outcome_.epoch};

@@ -66,6 +66,15 @@ void merge_shared_state(NodeState& state, NodeState shared) {
   }
 }
 
+/// Whether `directory` holds a state of the run of `state` that is at least as recent.
+bool has_recent_state(Disk& disk, const AgentConfig& config, const Path& directory, StateReader read_body,
+                      const NodeState& state) try {
+  const NodeState other = read_state(disk, config, directory, read_body);
+  return other.history.run_id == state.history.run_id && other.last_epoch >= state.last_epoch;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 /// Overwrites reserved space, so that a node whose disk has filled up can still save commit records.
 void overwrite_copy(Disk& disk, const Path& path, std::string text) {
   const auto file = disk.open_file(path, OpenMode::update);
@@ -114,6 +123,57 @@ NodeState load_state(Disk& disk, const AgentConfig& config) {
   NodeState shared = read_state(disk, config, config.shared_directory, storage::read_shared_state_file);
   if (shared.last_epoch != 0) merge_shared_state(state, std::move(shared));
   return state;
+}
+
+std::uint64_t find_coordinator_epoch(Disk& disk, const AgentConfig& config, const NodeState& state) {
+  if (config.is_local) return 0;
+  std::uint64_t epoch = 0;
+  for (const std::string& directory : config.extra_directories) {
+    try {
+      const NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
+      if (other.rank == 0 && other.history.run_id == state.history.run_id) epoch = std::max(epoch, other.last_epoch);
+    } catch (const Error&) {  // load_state() has decided whether the run can do without this state.
+    }
+  }
+  return epoch;
+}
+
+StateScope find_state_scope(Disk& disk, const AgentConfig& config, const NodeState& state) try {
+  if (!config.shared_directory.empty()) return StateScope::run;
+  if (config.is_local || state.last_epoch == 0) return StateScope::node;
+  const Path run_directory = Path(config.directory).parent_path();
+  const std::vector<std::string> entries = disk.list_directory(run_directory);
+  const std::set<std::string> names(entries.begin(), entries.end());
+  std::set<std::string> merged_names{Path(config.directory).filename()};
+  for (const Path directory : config.extra_directories) merged_names.insert(directory.filename());
+  std::vector<std::string> remote_names;
+  bool has_all_directories = true;
+  bool has_merged_machine = true;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    const std::string name = fmt::format("node-{}", node);
+    has_all_directories &= names.contains(name);
+    if (config.nodes[node].host == config.nodes[config.id].host) {
+      has_merged_machine &= merged_names.contains(name);
+    } else {
+      remote_names.push_back(name);
+    }
+  }
+  // A separate disk may have the directories of other machines too, from a copy or from another host order.
+  const auto is_recent = [&](const std::string& name) {
+    return has_recent_state(disk, config, run_directory / name, storage::read_node_state_file, state);
+  };
+  if (has_all_directories && std::ranges::any_of(remote_names, is_recent)) return StateScope::run;
+  return has_merged_machine ? StateScope::machine : StateScope::node;
+} catch (const std::system_error&) {
+  return StateScope::node;
+}
+
+bool has_shared_state(Disk& disk, const AgentConfig& config, const NodeState& state) try {
+  // Unlike a look-up, a listing is never answered from the cache of a network file system.
+  return std::ranges::count(disk.list_directory(config.shared_directory), shared_state_directory_name) != 0 &&
+         has_recent_state(disk, config, config.shared_directory, storage::read_shared_state_file, state);
+} catch (const std::system_error&) {
+  return false;
 }
 
 StateFile::StateFile(Platform& platform, const AgentConfig& config, std::function<void()> wake)

@@ -21,6 +21,16 @@ NodeState load_own_state(Disk& disk, const AgentConfig& config);
 /// `config.is_restart`.
 NodeState load_state(Disk& disk, const AgentConfig& config);
 
+/// The last epoch of the run of `state` whose rank 0 had another node directory on this disk, or 0. That disk has the
+/// delivered outputs.
+std::uint64_t find_coordinator_epoch(Disk& disk, const AgentConfig& config, const NodeState& state);
+
+/// `state` is the result of load_state().
+StateScope find_state_scope(Disk& disk, const AgentConfig& config, const NodeState& state);
+
+/// Whether the shared directory holds a coordinator's state from the last epoch of `state`, or from a later one.
+bool has_shared_state(Disk& disk, const AgentConfig& config, const NodeState& state);
+
 /// Whether a write fails if the coordinator's copy in the shared directory does.
 enum class SharedCopy : std::uint8_t { required, optional };
 

@@ -78,6 +78,7 @@ SuccessionRequest plan_first_succession(const AgentConfig& config) {
   for (NodeId node = 0; node < config.nodes.size(); ++node)
     (node < config.target_active_count ? request.active_nodes : request.spares).push_back({node});
   request.shared_options = list_shared_options(config);
+  request.shared_argument_hash = config.shared_argument_hash;
   return request;
 }
 
@@ -86,7 +87,8 @@ bool can_promise(const SuccessionRequest& request, NodeId self, const ProbeRespo
   if (state.last_epoch + 1 != request.epoch || state.promised_epoch >= request.epoch) return false;
   if (request.is_first()) {
     return !response.is_resume && !response.is_restart && !state.checkpoint &&
-           response.shared_options == request.shared_options;
+           response.shared_options == request.shared_options &&
+           response.shared_argument_hash == request.shared_argument_hash;
   }
   const Member member{self, response.incarnation};
   return response.is_current &&

@@ -1,6 +1,7 @@
 #include "reprise/task_resources.hpp"
 
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -67,7 +68,20 @@ struct ThreadResources {
   std::unique_lock<std::mutex> lock;
 };
 
-thread_local ThreadResources thread_resources;
+/// C and Fortran programs finish their tasks in exit(), after it has destroyed the later thread_local objects. It does
+/// not call the destructor of a key.
+ThreadResources& get_thread_resources() {
+  static const pthread_key_t key = [] {
+    pthread_key_t created{};
+    if (pthread_key_create(&created, [](void* resources) { delete static_cast<ThreadResources*>(resources); }) != 0)
+      throw Error("cannot create a thread-specific key for the resources of tasks");
+    return created;
+  }();
+  auto* resources = static_cast<ThreadResources*>(pthread_getspecific(key));
+  if (resources == nullptr) pthread_setspecific(key, resources = new ThreadResources);
+  return *resources;
+}
+
 std::atomic<void (*)()> library_lock_hook = nullptr;
 
 std::mutex& get_library_mutex(std::string_view name) {
@@ -88,18 +102,19 @@ void* detail::allocate_scratch_bytes(std::size_t count, std::size_t element_size
                             static_cast<std::int64_t>(count), element_size));
   }
   active_task.has_resources = true;
-  void* memory = thread_resources.scratch.allocate_bytes(count * element_size);
+  void* memory = get_thread_resources().scratch.allocate_bytes(count * element_size);
   if (active_task.is_checked) std::memset(memory, 0xff, count * element_size);
   return memory;
 }
 
 void hold_until_task_returns(std::shared_ptr<const void> object) {
   active_task.has_resources = true;
-  if (std::ranges::count(thread_resources.objects, object) == 0) thread_resources.objects.push_back(std::move(object));
+  if (std::ranges::count(get_thread_resources().objects, object) == 0)
+    get_thread_resources().objects.push_back(std::move(object));
 }
 
 void lock_library(std::string_view name) {
-  ThreadResources& resources = thread_resources;
+  ThreadResources& resources = get_thread_resources();
   if (resources.lock && resources.lock_name == name) return;
   if (resources.lock) {
     throw Error(
@@ -114,11 +129,11 @@ void lock_library(std::string_view name) {
 
 void set_library_lock_hook(void (*hook)()) { library_lock_hook = hook; }
 
-void unlock_library() { thread_resources.lock = {}; }
+void unlock_library() { get_thread_resources().lock = {}; }
 
 void release_task_resources() {
   active_task.has_resources = false;
-  ThreadResources& resources = thread_resources;
+  ThreadResources& resources = get_thread_resources();
   resources.scratch.release_all();
   resources.objects.clear();
   resources.lock = {};

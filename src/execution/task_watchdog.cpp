@@ -49,8 +49,7 @@ class Registration {
     entry_ = registry_.threads.emplace(registry_.threads.end());
   }
   ~Registration() {
-    const std::scoped_lock lock(registry_.mutex);
-    registry_.threads.erase(entry_);
+    if (const std::unique_lock lock = lock_registry_unless_forked()) registry_.threads.erase(entry_);
   }
 
  private:

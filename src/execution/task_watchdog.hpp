@@ -8,9 +8,9 @@
 
 namespace reprise {
 
-/// Makes the tasks of the calling thread visible to sample_longest_task(), until the thread ends.
 /// Whether a registered thread is in a task. Thread-safe.
 bool is_any_task_running();
+/// Makes the tasks of the calling thread visible to sample_longest_task(), until the thread ends.
 void register_task_thread();
 
 struct ActiveTask;

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <climits>
 #include <csignal>
 #include <cstdint>
@@ -160,7 +162,8 @@ enum class Operation : std::uint8_t {
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
   get_counters,
-  report_position,  ///< Another thread is about to use the caller's position.
+  /// Another thread or process is about to use the caller's position. `flags` is 1 if the program has a child.
+  report_position,
   report_published_outputs,
   report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
   report_stalled_launch,  ///< The same, but the issuing thread waits for tasks.
@@ -182,9 +185,11 @@ enum class Operation : std::uint8_t {
   take_output_changes,
   get_agent_directory,  ///< At which the relative paths of outputs start, unless the program has left it.
   has_all_inputs,
+  report_release,         ///< From any node, which releases the launches before the position `value`.
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
   report_delivered_output,
+  finish_output_service,      ///< Returns the result of find_final_outputs(), which the service then delivers.
   report_shared_staging,      ///< From another node. See BaseDirectory::check_staging().
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
@@ -197,7 +202,9 @@ enum class Operation : std::uint8_t {
   prepare_publication,    ///< The second path is the staged file. `value`, `size` and `flags` are the Publication.
   keep_overtaken_output,  ///< As the former, but `size` is the position of the next task with that path.
   list_outdated_outputs,
-  restore_output  ///< Returns 1 unless the version is lost.
+  report_forgotten_outputs,
+  report_missing_output,  ///< `size` and `value` are its size and its mode.
+  restore_output          ///< Returns 1 unless the version is lost.
 };
 
 /// Followed by two paths, each with its NUL.
@@ -286,6 +293,7 @@ struct Counters {
   std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
   std::atomic<bool> has_staged_modes;       ///< See Operation::take_staged_mode.
   std::atomic<bool> has_point_paths;        ///< See Operation::get_point_path.
+  std::atomic<bool> has_polled_paths;       ///< Operation::report_release is needed.
   /// By input token: whether the program has written to the file. See is_input_token().
   std::array<std::atomic<bool>, change_index_count> has_input_copy;
 };
@@ -346,6 +354,15 @@ inline bool is_system_path(std::string_view path) {
       "/usr/bin", "/usr/sbin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share", "/usr/include", "/var/cache"};
   return !is_within(path, "/dev/shm") &&
          std::ranges::any_of(directories, [&](std::string_view directory) { return is_within(path, directory); });
+}
+
+/// Returns the result of `receive`, which reads a reply from a SOCK_SEQPACKET connection. Linux tests for a message and
+/// then for the end of the connection, so it can return 0 if the peer sends and closes in between. The message is then
+/// there for a second call.
+template <class Receive>
+long receive_reply(const Receive& receive) {
+  const long size = TEMP_FAILURE_RETRY(receive());
+  return size != 0 ? size : TEMP_FAILURE_RETRY(receive());
 }
 
 /// The control data of a message that carries at most one descriptor.

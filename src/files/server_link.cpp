@@ -144,6 +144,11 @@ std::string declare_output(std::string_view path, std::uint64_t point_count, boo
                       path, point_count);
 }
 
+void report_release(std::uint64_t end_position) {
+  if (get_counters().has_polled_paths)
+    send_request({Operation::report_release, {Scope::runtime}, {}, 0, end_position}, "");
+}
+
 void report_published_outputs() {
   if (get_interface() != nullptr) call_server({Operation::report_published_outputs});
 }
@@ -170,6 +175,11 @@ std::optional<std::string> get_requested_output() {
 }
 
 void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
+
+std::optional<std::string> finish_output_service() {
+  const auto reply = send_request({Operation::finish_output_service, {Scope::runtime}}, "");
+  return reply.value != 0 ? std::optional(reply.text) : std::nullopt;
+}
 
 void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {
   if (has_server())
@@ -236,6 +246,14 @@ void keep_overtaken_output(const std::string& path, const std::string& staging_p
 std::vector<OutputChange> list_outdated_outputs() {
   if (!has_server()) return {};
   return decode_message_pack(read_bytes(send_request({Operation::list_outdated_outputs, {Scope::runtime}}, "").file));
+}
+
+void report_forgotten_outputs() {
+  if (has_server()) send_request({Operation::report_forgotten_outputs, {Scope::runtime}}, "");
+}
+
+void report_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode) {
+  if (has_server()) send_request({Operation::report_missing_output, {Scope::runtime}, {}, 0, mode, size}, path);
 }
 
 bool restore_output(const std::string& path) {

@@ -32,6 +32,8 @@ bool flush_file_buffer(std::FILE* stream);
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.
 std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store, bool is_predicated);
+/// Precedes the release of the launches before `end_position`. Cheap unless the program has polled for a file.
+void report_release(std::uint64_t end_position);
 /// The outputs of all launches so far are published.
 void report_published_outputs();
 /// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.
@@ -61,6 +63,8 @@ void report_output_service(bool is_started);
 /// The path of an output that a call needs on this machine. The call waits for report_delivered_output().
 std::optional<std::string> get_requested_output();
 void report_delivered_output();
+/// All launches have finished. Returns the path at or below which the caller must deliver the outputs, if there is one.
+std::optional<std::string> finish_output_service();
 // See CheckpointOutputs.
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);
@@ -70,6 +74,8 @@ void prepare_publication(const std::string& path, const std::string& staging_pat
 void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
                            std::uint64_t end_position);
 std::vector<OutputChange> list_outdated_outputs();
+void report_forgotten_outputs();
+void report_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode);
 bool restore_output(const std::string& path);
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.

@@ -204,8 +204,10 @@ void LoadedCode::pin_objects() {
     if (object->path.filename().string().starts_with("libreprise.")) pin_audit_library(directory_, object->path);
     // The kernel signals the holder of a read lease before it lets anyone open the file for writing.
     const f_owner_ex owner{F_OWNER_TID, gettid()};
-    object->has_lease = fcntl(descriptor, F_SETOWN_EX, &owner) == 0 && fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
-                        fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0;
+    const bool is_leased = fcntl(descriptor, F_SETOWN_EX, &owner) == 0 && fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
+                           fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0;
+    // A lease does not report a writer that has finished since the scan.
+    object->has_lease = is_leased && describe_file(object->file, object->initial_state.path) == object->initial_state;
   }
 }
 

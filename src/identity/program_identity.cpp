@@ -47,10 +47,11 @@ void append_missing_code(const ComponentHashes& expected, const ComponentHashes&
 std::uint64_t hash_values(std::string_view values) { return XXH3_64bits(values.data(), values.size()); }
 
 [[noreturn]] void refuse_bound_values(std::string_view task_name) {
-  throw Error(
-      fmt::format("cannot resume, because a keyword-only default of the task {}, or a variable of its decorator, "
-                  "differs from that of the checkpoint. Restore it, or pass --resume --accept-changed-program",
-                  task_name));
+  throw Error(fmt::format(
+      "cannot resume, because a keyword-only default of the task {}, a variable of its decorator or its inline code "
+      "differs from that of the checkpoint. Restore it, or pass --accept-changed-program with --resume or the same "
+      "--resume-from",
+      task_name));
 }
 
 }  // namespace
@@ -159,7 +160,8 @@ void ProgramIdentity::add_loaded_code() {
   try {
     add_own_components(unmerged_code_);
   } catch (const Error& error) {
-    throw Error(fmt::format("{}. Restore it, or pass --resume --accept-changed-program", error.what()));
+    throw Error(fmt::format("{}. Restore it, or pass --accept-changed-program with --resume or the same --resume-from",
+                            error.what()));
   }
   unmerged_code_.clear();
   if (!options_.take_unloaded_names) return;

@@ -134,6 +134,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     try_stop_waiting();
     start_flush();
     block_issuing_until([this] { return is_flushed_.load(); });
+    if (!publisher_) return;
+    publisher_->deliver_final_outputs();
+    throw_if_failed();
   }
 
   void throw_if_failed() const override {

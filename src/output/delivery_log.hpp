@@ -16,6 +16,8 @@ class DeliveryLog {
   /// Continues the log on this disk, unless the disk has lost one of `marks`.
   void resume_log(const std::vector<storage::DeliveryMark>& marks);
   [[nodiscard]] bool has_mark(const storage::DeliveryMark& mark) const { return mark.disk_token == mark_.disk_token; }
+  /// Whether this disk has ever written a mark.
+  [[nodiscard]] bool has_deliveries() const { return mark_.sequence != 0; }
   /// Returns a mark for the files that are durable now, or nothing if the disk is full or failing.
   std::optional<storage::DeliveryMark> write_mark();
   /// Returns the id of the file system that has, or would have, the output `path`. It is never 0.

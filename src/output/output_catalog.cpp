@@ -176,6 +176,15 @@ OutputCatalog::VersionPointer OutputCatalog::find_last_version(const Path& targe
   return history != histories_.end() ? history->second.versions.rbegin()->second : nullptr;
 }
 
+std::vector<OutputCatalog::VersionPointer> OutputCatalog::list_last_versions(const Path& path) {
+  const std::scoped_lock lock(*monitor_);
+  std::vector<VersionPointer> versions;
+  for (const auto& [target, history] : histories_) {
+    if (files::is_within(target.native(), path.native())) versions.push_back(history.versions.rbegin()->second);
+  }
+  return versions;
+}
+
 bool OutputCatalog::is_published(const Version& version) {
   const std::scoped_lock lock(*monitor_);
   const auto history = histories_.find(version.target);
@@ -247,6 +256,14 @@ void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark, std
 std::uint64_t OutputCatalog::get_file_system_id(const Version& version) {
   const std::scoped_lock lock(*monitor_);
   return version.record.file_system_id;
+}
+
+void OutputCatalog::keep_released_record(Version& version, const OutputRecord& record) {
+  const std::scoped_lock lock(*monitor_);
+  version.record = {record.path, record.position, record.size, record.mode, record.point_count};
+  version.record.delivery = record.delivery;
+  version.record.file_system_id = record.file_system_id;
+  version.record.is_released = version.is_changed = true;
 }
 
 void OutputCatalog::release_copies(Version& version) {
@@ -380,6 +397,7 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
     const auto entry = history.find(version->position);
     if (entry == history.begin()) continue;
     Version& previous = *std::prev(entry)->second;
+    if (previous.record.is_released) take_copies(previous);
     if (previous.has_copies && previous.record.end_position == 0) {
       previous.record.end_position = version->position;
       previous.is_changed = true;
@@ -426,7 +444,7 @@ PackTable OutputCatalog::select_packs_to_verify(std::size_t required_copy_count)
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_changed_segments() {
   const auto is_changed = [](const Segment& segment) {
     return segment.stored.records.empty() || std::ranges::any_of(segment.versions, [](const VersionPointer& version) {
-             return version->is_changed || !version->has_copies;
+             return version->is_changed || !version->is_in_checkpoints();
            });
   };
   std::vector<VersionPointer> versions;
@@ -434,7 +452,7 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_changed_segments(
     std::erase_if(segments_, [&](const Segment& segment) {
       if (!is_selected(segment)) return false;
       for (const VersionPointer& version : segment.versions) {
-        version->has_copies ? versions.push_back(version) : forget_version(*version);
+        version->is_in_checkpoints() ? versions.push_back(version) : forget_version(*version);
       }
       return true;
     });
@@ -470,7 +488,7 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
     PackTable segment_packs;
     for (; version != versions.end() && records.size() < segment_bytes; ++version) {
       segment.versions.push_back(*version);
-      if (!(*version)->has_copies) continue;
+      if (!(*version)->is_in_checkpoints()) continue;
       (*version)->is_changed = false;
       append_encoded(records, (*version)->get_record());
       ++record_count;

@@ -40,6 +40,7 @@ class OutputCatalog {
 
     [[nodiscard]] storage::OutputRecord get_record() const;
     [[nodiscard]] bool has_path() const { return record.end_position == 0 || !links.empty(); }
+    [[nodiscard]] bool is_in_checkpoints() const { return has_copies || record.is_released; }
   };
   using VersionPointer = std::shared_ptr<Version>;
 
@@ -52,6 +53,8 @@ class OutputCatalog {
   std::vector<storage::OutputRecord> apply_changes(std::span<const files::OutputChange> changes);
   /// Returns null if `target` has no version.
   VersionPointer find_last_version(const Path& target);
+  /// The last version of each path at or below `path`.
+  std::vector<VersionPointer> list_last_versions(const Path& path);
   /// Returns nothing if the version has no copies, or has lost its path.
   std::optional<storage::OutputRecord> get_current_record(const Version& version);
   /// Also true if the program has removed or replaced `version`.
@@ -68,6 +71,8 @@ class OutputCatalog {
   bool is_published(const Version& version);
   void set_delivery(Version& version, const storage::DeliveryMark& mark, std::uint64_t file_system_id);
   std::uint64_t get_file_system_id(const Version& version);
+  /// The checkpoints keep the attributes in `record`, which is that of the resumed `version` without copies.
+  void keep_released_record(Version& version, const storage::OutputRecord& record);
   /// The next checkpoint no longer references the copies of `version`.
   void release_copies(Version& version);
   /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a

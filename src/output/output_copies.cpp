@@ -1,5 +1,7 @@
 #include "output/output_copies.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <system_error>
@@ -36,6 +38,17 @@ bool has_blocks(Disk& disk, const Path& path, const Blob& content) {
   } catch (const std::system_error&) {
     return false;
   }
+}
+
+/// An interrupted copy of the file `path` is a prefix of it.
+bool is_prefix_of_file(Disk& disk, const Path& prefix_path, const Path& path) {
+  if (disk.get_status(prefix_path).is_directory) return false;
+  const auto prefix = disk.open_file(prefix_path, OpenMode::read);
+  const auto file = disk.open_file(path, OpenMode::read);
+  for (std::uint64_t offset = 0; offset < prefix->get_size(); offset += max_block_bytes) {
+    if (!file->read(offset, max_block_bytes).starts_with(prefix->read(offset, max_block_bytes))) return false;
+  }
+  return true;
 }
 
 std::vector<MemberEntry> read_members(const Blob& part, const BlockReader& read_blocks) {
@@ -140,7 +153,10 @@ void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) 
     for (const std::string& name : disk.list_directory(path)) back_up_output(disk, path / name, backup_directory);
     return;
   }
-  const Path backup_path = backup_directory / path.relative_path();
+  const Path first_path = backup_directory / path.relative_path();
+  Path backup_path = first_path;
+  for (int number = 1; disk.exists(backup_path) && !is_prefix_of_file(disk, backup_path, path); ++number)
+    backup_path = fmt::format("{}.~{}~", first_path.string(), number);
   create_directories(disk, backup_path.parent_path());
   copy_content(disk, path, backup_path, OpenMode::replace_private);
   disk.sync_directory(backup_path.parent_path());

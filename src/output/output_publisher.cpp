@@ -30,6 +30,10 @@ void throw_if_superseded(OutputCatalog& catalog, const OutputCatalog::Version& v
   if (catalog.has_later_version(version)) throw Superseded{};
 }
 
+bool has_later_checkpoint(const CommitRecord& record) {
+  return std::ranges::any_of(record.retained, [&](const CheckpointId& id) { return id.position > record.id.position; });
+}
+
 void merge_part(OutputReport& merged, OutputReport part) {
   merged.is_staged &= part.is_staged;
   merged.is_replicated &= part.is_replicated;
@@ -52,6 +56,7 @@ OutputPublisher::OutputPublisher(OutputContext& context)
       catalog_(context.platform, context.options),
       superseded_packs_(context.options.members.size()),
       progress_(context.platform, *context.options.observer, "delivering output files"),
+      request_monitor_(context.platform.create_monitor()),
       change_monitor_(context.platform.create_monitor()),
       rename_monitor_(context.platform.create_monitor()),
       fence_(context),
@@ -78,8 +83,12 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   for (const auto& records : segments)
     std::ranges::transform(records, std::back_inserter(marks), &OutputRecord::delivery);
   log_.resume_log(marks);
+  const bool is_other_disk = std::ranges::any_of(marks, [this](const DeliveryMark& mark) {
+    return mark.disk_token.empty() ? !log_.has_deliveries() : !log_.has_mark(mark);
+  });
 
   std::vector<VersionPointer> copied_versions;
+  std::vector<std::pair<VersionPointer, OutputRecord>> released_versions;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     // After a resume from an older checkpoint, the tasks that follow it write their files again.
     const bool is_reduced = std::erase_if(segments[index], [&](const OutputRecord& record) {
@@ -87,18 +96,21 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
                             }) != 0;
     std::vector<VersionPointer> versions;
     for (OutputRecord& record : segments[index]) {
-      if (!log_.has_mark(record.delivery)) record.delivery = {};
-      const bool has_copies = record.packs.empty() || !store.is_released(record.packs.front());
+      const bool has_copies = !record.is_released && (record.packs.empty() || !store.is_released(record.packs.front()));
+      if (has_copies && !log_.has_mark(record.delivery)) record.delivery = {};
       const Path target = context_.disk.resolve_path(record.path);
-      versions.push_back(catalog_.add_version(target, std::move(record), has_copies));
-      if (!has_copies) catalog_.mark_placed(*versions.back());
-      if (has_copies && context_.location != OutputLocation::local) copied_versions.push_back(versions.back());
+      const VersionPointer& version = versions.emplace_back(catalog_.add_version(target, record, has_copies));
+      if (!has_copies) catalog_.mark_placed(*version);
+      if (context_.location == OutputLocation::local) continue;
+      has_copies ? copied_versions.push_back(version) : released_versions.push_back({version, std::move(record)});
     }
     if (index < manifest.output_segments.size() && !is_reduced)
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
   apply_program_changes(true);
   restore_outdated_outputs(copied_versions);
+  if (is_other_disk && has_later_checkpoint(context_.options.resume_record.value())) files::report_forgotten_outputs();
+  for (auto& [version, record] : released_versions) resume_released_version(version, std::move(record));
   verify_versions(copied_versions);
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
@@ -153,6 +165,23 @@ void OutputPublisher::restore_outdated_outputs(std::vector<VersionPointer>& unve
   }
 }
 
+void OutputPublisher::resume_released_version(const VersionPointer& version, OutputRecord record) {
+  if (record.end_position != 0 || catalog_.has_later_version(*version)) return;
+  const bool has_mark = log_.has_mark(record.delivery);
+  // The last deliveries of an invocation follow its final checkpoint, which therefore lacks their marks.
+  const bool was_delivered_here =
+      has_mark || (record.delivery.disk_token.empty() && !record.is_released && log_.has_deliveries());
+  const bool is_present = context_.disk.exists(version->target);
+  if (was_delivered_here && !is_present) return;
+  if (!has_mark) record.delivery = {};
+  catalog_.keep_released_record(*version, record);
+  if (!is_present) {
+    files::report_missing_output(version->target, record.size, record.mode);
+  } else if (!has_mark) {
+    add_unsynced_version(version, true);
+  }
+}
+
 void OutputPublisher::restore_links(ReplicatedStore& store, const OutputRecord& record) {
   PackTable packs;
   insert_packs(packs, record.packs);
@@ -167,16 +196,31 @@ void OutputPublisher::serve_requests() {
   for (; !is_cancelled_; context_.platform.get_clock().sleep_for(request_poll_interval)) {
     const std::optional<std::string> path = has_catalog_ ? files::get_requested_output() : std::nullopt;
     if (!path) continue;
-    pool_.finish_jobs();  // resume_catalog() may have started that delivery.
-    apply_program_changes();
-    if (const VersionPointer version = catalog_.find_last_version(*path); version && !catalog_.is_published(*version)) {
-      pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
-      pool_.finish_jobs();
-      remove_markers(0);
-      if (const auto record = catalog_.get_current_record(*version); record && !is_cancelled_)
-        files::report_local_output(*path, version->position, hash_content(*record));
-    }
+    const std::scoped_lock lock(*request_monitor_);
+    if (const VersionPointer version = catalog_.find_last_version(*path)) deliver_versions({version});
     if (!is_cancelled_) files::report_delivered_output();
+  }
+}
+
+void OutputPublisher::deliver_final_outputs() try {
+  const std::optional<std::string> path = request_thread_ ? files::finish_output_service() : std::nullopt;
+  if (!path) return;
+  const std::scoped_lock lock(*request_monitor_);
+  deliver_versions(catalog_.list_last_versions(*path));
+} catch (const Cancelled&) {  // The service has failed, which the caller reports.
+}
+
+void OutputPublisher::deliver_versions(std::vector<VersionPointer> versions) {
+  pool_.finish_jobs();  // resume_catalog() may have started those deliveries.
+  apply_program_changes();
+  std::erase_if(versions, [this](const VersionPointer& version) { return catalog_.is_published(*version); });
+  if (versions.empty()) return;
+  verify_versions(versions);
+  pool_.finish_jobs();
+  remove_markers(0);
+  for (const VersionPointer& version : versions) {
+    if (const auto record = catalog_.get_current_record(*version); record && !is_cancelled_)
+      files::report_local_output(version->target, version->position, hash_content(*record));
   }
 }
 

@@ -33,6 +33,9 @@ class OutputPublisher {
   bool is_published(std::uint64_t task_count);
   /// Blocks until all files are delivered and durable.
   void flush_outputs();
+  /// Follows the last flush. Under OutputLocation::local, blocks until this machine has the outputs that code outside
+  /// tasks is known to use after the runtime has ended.
+  void deliver_final_outputs();
   Duration take_delivery_cpu_time() { return pool_.take_cpu_time(); }
   OutputCatalog& get_catalog() { return catalog_; }
   /// Must be called before the destructor.
@@ -60,10 +63,15 @@ class OutputPublisher {
   /// Gives the checkpoint's outputs that have no copies their versions back, where the run has replaced them. Under
   /// OutputLocation::local, adds those with copies to `unverified_versions`.
   void restore_outdated_outputs(std::vector<VersionPointer>& unverified_versions);
+  /// `record` is that of the resumed `version`, whose copies the success of an earlier invocation has released. Unless
+  /// the user has removed the file, the catalog keeps its attributes, for a later rank 0 whose machine lacks it.
+  void resume_released_version(const VersionPointer& version, storage::OutputRecord record);
   /// Writes the files of `record.links`.
   void restore_links(storage::ReplicatedStore& store, const storage::OutputRecord& record);
   /// Under OutputLocation::local, delivers the outputs that the program or its tasks use on this machine.
   void serve_requests();
+  /// Blocks until this machine has `versions`. Requires the lock of request_monitor_.
+  void deliver_versions(std::vector<VersionPointer> versions);
   void verify_version(storage::ReplicatedStore& store, const VersionPointer& version);
   /// A later version does not end the delivery of one that a checkpoint needs.
   void deliver_if_overtaken(const VersionPointer& version);
@@ -104,6 +112,7 @@ class OutputPublisher {
 
   std::atomic<bool> is_cancelled_ = false;
 
+  std::unique_ptr<Monitor> request_monitor_;
   std::unique_ptr<Monitor> change_monitor_;  ///< Keeps the program's changes in order.
   std::unique_ptr<Monitor> rename_monitor_;  ///< Guards fence_, and is held from a version's last check to its rename.
   OutputFence fence_;

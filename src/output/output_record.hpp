@@ -55,6 +55,8 @@ struct OutputRecord {
   std::uint64_t file_system_id = 0;  ///< Of its delivery, from DeliveryLog. 0 in a record of version 0.4.0.
   std::vector<ProgramMode> program_modes{};
   bool is_mode_explicit = false;  ///< The task has set `mode`, so it holds even if it is the default one.
+  /// It has no content: a successful invocation has released the copies, so only the disk of `delivery` has the file.
+  bool is_released = false;
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -62,7 +64,8 @@ struct OutputRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
-                    self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit);
+                    self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit,
+                    self.is_released);
   }
 };
 

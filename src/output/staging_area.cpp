@@ -11,6 +11,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "files/output_change.hpp"
 #include "files/server_link.hpp"
+#include "output/hdf5_files.hpp"
 #include "output/open_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
@@ -227,6 +228,8 @@ void StagingArea::stage_output(std::uint64_t position) {
     if (output.location != Location::shared_target || context_.location == OutputLocation::local)
       throw Error(fmt::format("it has not closed its output file '{}'", output.final_path));
     flush_stream(descriptor, output.final_path);
+    if (!flush_hdf5_file(descriptor, output.staging_path))
+      throw Error(fmt::format("HDF5 cannot flush the output file '{}', which it has not closed", output.final_path));
   }
   std::string cause;
   try {

@@ -55,7 +55,8 @@ class Frontend : public Stream {
   bool has_loaded_store = false;  ///< Since the last save_fields.
   /// Like IssueState::next_position. This node's tasks before it have finished.
   static inline std::atomic<std::uint64_t> finished_position = 0;
-  static inline std::atomic<bool> is_in_backend = false;  ///< The issuing thread is in call_backend().
+  static inline std::atomic<bool> is_in_backend = false;       ///< The issuing thread is in call_backend().
+  static inline std::atomic<bool> holds_library_lock = false;  ///< Meanwhile, it is known to hold a library's lock.
 
  private:
   [[noreturn]] void throw_unusable() const;

@@ -5,10 +5,16 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <sstream>
 
 #include "checkpoint/format.hpp"
 #include "runtime/store_layout.hpp"
 #include "zarr/chunk_reader.hpp"
+#include "zarr/scalars.hpp"
 
 namespace reprise {
 namespace storage {
@@ -52,8 +58,6 @@ using storage::StoreView;
 constexpr Placement coordinator_placement{0, 1};
 
 constexpr const char* stamps_key = "stamps";
-/// An entry of StoreView::metadata. Reprise 0.4.0 has none, and its loads must be replayed with the same launches.
-constexpr const char* nan_replacement_key = "replaces-nan";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -93,7 +97,7 @@ void read_store_view(const TaskContext& context) {
   StoreView view;
   try {
     view = {zarr::read_metadata(path), 0, ""};
-    view.metadata[nan_replacement_key] = "";
+    view.metadata[zarr::all_conventions_key] = "";
   } catch (const Error& error) {
     view.error = error.what();
   }
@@ -137,10 +141,13 @@ void load_piece(const TaskContext& context) {
   context.set_result(std::as_bytes(std::span(&is_loaded, 1)));
 }
 
+std::span<char> get_view_bytes(const TaskContext& context) {
+  return {static_cast<char*>(context.views[0].data), context.views[0].size * context.access_types[0].element.size};
+}
+
 void replace_missing_values(const TaskContext& context) {
   const auto replacement = storage::decode<Replacement>(view_elements(context.get_arguments()));
-  const std::span bytes(static_cast<char*>(context.views[0].data),
-                        context.views[0].size * context.access_types[0].element.size);
+  const std::span bytes = get_view_bytes(context);
   const std::size_t scalar_size = replacement.marker.size();
   for (std::size_t offset = 0; offset < bytes.size(); offset += scalar_size) {
     if (std::ranges::count(replacement.missing_values, std::string_view(&bytes[offset], scalar_size)) != 0)
@@ -148,13 +155,29 @@ void replace_missing_values(const TaskContext& context) {
   }
 }
 
+/// The arguments are the data type and the marker.
+void replace_nans(const TaskContext& context) {
+  const auto arguments = storage::decode<std::vector<std::string>>(view_elements(context.get_arguments()));
+  zarr::replace_nans(arguments.at(0), get_view_bytes(context), arguments.at(1));
+}
+
+constexpr TaskType nan_replacement_task = define_internal_task("replace_nans", replace_nans);
 constexpr TaskType replacement_task = define_internal_task("replace_missing_values", replace_missing_values);
 constexpr TaskType store_view_task = define_internal_task("describe_store", read_store_view, ElementType{});
 constexpr TaskType stamp_task = define_internal_task("list_chunks", list_chunk_stamps, ElementType{});
 constexpr TaskType load_task = define_internal_task("load_fields", load_piece, element_type_of<std::uint32_t>);
 
-StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::string_view path, CallSite site) {
-  frontend.call_backend([](Backend& backend) { backend.flush_outputs(); });  // The program may have saved the store.
+/// The program may have saved the store. Until the result is destroyed, a resume also waits for the earlier outputs.
+[[nodiscard]] auto begin_store_read(detail::Frontend& frontend) {
+  absl::Cleanup end_read = [&frontend] { frontend.is_reading_store = false; };
+  frontend.call_backend([&](Backend& backend) {
+    frontend.is_reading_store = true;
+    backend.flush_outputs();
+  });
+  return end_read;
+}
+
+StoreView fetch_store_view(Runtime& runtime, std::string_view path, CallSite site) {
   const DynamicFuture view = runtime.launch_dynamic(
       store_view_task, {.arguments = std::as_bytes(std::span(path)), .placement = coordinator_placement}, site);
   return storage::decode<StoreView>(runtime.wait_dynamic(view, site));
@@ -163,7 +186,6 @@ StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::st
 zarr::Store parse_store_view(const StoreView& view) {
   if (!view.error.empty()) throw Error(view.error);
   zarr::Store store = zarr::parse_metadata(view.metadata);
-  for (zarr::Array& array : store.arrays) array.is_nan_missing &= view.metadata.contains(nan_replacement_key);
   if (!view.is_legacy()) return store;
   for (zarr::Array& array : store.arrays) {
     if (array.data_type == "|b1" || array.data_type == "|i1") array.data_type = "|u1";
@@ -179,10 +201,72 @@ bool has_compatible_type(const zarr::Array& array, const zarr::Array& expected) 
   return array.data_type == expected.data_type || (are_bytes && (expected.is_untyped || array.data_type == "|b1"));
 }
 
-/// NetCDF files often have single-precision attributes. A string gives 0.
-float convert_to_float(const Attributes::mapped_type& value) {
-  if (const auto* integer = std::get_if<std::int64_t>(&value)) return static_cast<float>(*integer);
-  return std::holds_alternative<double>(value) ? static_cast<float>(std::get<double>(value)) : 0;
+std::string get_text_attribute(const zarr::Array& array, const char* name) {
+  const auto entry = array.attributes.find(name);
+  const auto* text = entry != array.attributes.end() ? std::get_if<std::string>(&entry->second) : nullptr;
+  return text != nullptr ? *text : "";
+}
+
+/// Throws Error if both arrays of bytes describe their elements, and differ in the types or in a member's offset.
+void check_element_description(const zarr::Array& array, const zarr::Array& expected) {
+  const std::string type = get_text_attribute(array, zarr::element_type_attribute);
+  const std::string expected_type = get_text_attribute(expected, zarr::element_type_attribute);
+  const auto is_raw = [](const std::string& text) { return text.empty() || text == "|u1"; };
+  if (array.data_type != "|u1" || is_raw(type) || is_raw(expected_type)) return;
+  if (type != expected_type)
+    throw Error(fmt::format("\"{}\" has the type {}, but the field has {}", array.name, type, expected_type));
+  const auto list_members = [](const zarr::Array& described) {
+    std::istringstream words(get_text_attribute(described, zarr::member_names_attribute));
+    return std::set<std::string>(std::istream_iterator<std::string>(words), {});
+  };
+  const auto get_name = [](const std::string& member) { return member.substr(0, member.rfind('@')); };
+  const std::set<std::string> members = list_members(array);
+  const std::set<std::string> expected_members = list_members(expected);
+  for (const std::string& member : members) {
+    if (expected_members.contains(member)) continue;
+    for (const std::string& moved : expected_members) {
+      if (!members.contains(moved) && get_name(moved) == get_name(member))
+        throw Error(fmt::format("\"{}\" has the member {}, but the field has {}", array.name, member, moved));
+    }
+  }
+}
+
+/// Returns the number in the attribute `name`, which may be text or a list of one number, or NaN if it has none.
+double get_number_attribute(const Attributes& attributes, const char* name, double default_value) {
+  if (!attributes.contains(name)) return default_value;
+  nlohmann::json value = std::visit([](const auto& content) { return nlohmann::json(content); }, attributes.at(name));
+  if (value.is_string()) value = nlohmann::json::parse(value.get<std::string>(), nullptr, false);
+  const nlohmann::json& number = value.is_array() && value.size() == 1 ? value.front() : value;
+  return number.is_number() ? number.get<double>() : std::nan("");
+}
+
+/// NetCDF files often have single-precision attributes, so numbers with one such rounding match. They must differ by at
+/// most `tolerance`, or be that rounding and its shortest decimal.
+bool is_same_packing_value(double left, double right, double tolerance) {
+  const auto rounded = static_cast<float>(left);
+  if (rounded != static_cast<float>(right)) return false;
+  const double decimal = std::strtod(fmt::format("{}", rounded).c_str(), nullptr);
+  const auto is_rounding = [&](double value) { return value == rounded || value == decimal; };
+  return std::fabs(left - right) <= tolerance || (is_rounding(left) && is_rounding(right));
+}
+
+/// Throws Error unless the stored numbers of `array` stand for the same values with the attributes of `field`.
+void check_packing(const zarr::Array& array, const NamedField& field, bool is_legacy) {
+  const bool is_packed = array.attributes.contains("scale_factor") || array.attributes.contains("add_offset");
+  const double half_step = std::fabs(get_number_attribute(array.attributes, "scale_factor", 1)) / 2;
+  for (const auto& [name, default_value] : {std::pair("scale_factor", 1.0), {"add_offset", 0.0}}) {
+    const double value = get_number_attribute(array.attributes, name, default_value);
+    const double expected = get_number_attribute(field.attributes, name, default_value);
+    const bool is_same = is_legacy || is_same_packing_value(value, expected, half_step);
+    if (!array.attributes.contains(name)) {
+      if (is_same || (!is_packed && !array.is_foreign)) continue;
+      throw Error(fmt::format("\"{}\" has no attribute {}, but the field has {}", field.name, name, expected));
+    }
+    if (field.attributes.contains(name) && (is_same || array.attributes.at(name) == field.attributes.at(name)))
+      continue;
+    throw Error(fmt::format("\"{}\" holds packed values: it has the attribute {} = {}, and the field has not",
+                            field.name, name, value));
+  }
 }
 
 struct MatchedArray {
@@ -202,12 +286,10 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   }
   zarr::Array array = *entry;
   zarr::check_readable(array);
-  if (!array.is_foreign && array.data_type == "|u1") expected = describe_untyped_field(frontend, field);
-  // Classic NetCDF has only signed types, and xarray keeps the attribute that marks the unsigned ones.
-  if (const auto mark = array.attributes.find("_Unsigned");
-      array.is_foreign && array.data_type[1] == 'i' && mark != array.attributes.end() &&
-      mark->second == Attributes::mapped_type(std::string("true")))
-    array.data_type[1] = 'u';
+  if (!array.is_foreign && array.data_type == "|u1" && !array.attributes.contains(zarr::element_type_attribute))
+    expected = describe_untyped_field(frontend, field);
+  if (array.is_foreign) array.data_type = array.decoded_type;
+  check_element_description(array, expected);
   if (!has_compatible_type(array, expected)) {
     throw Error(
         fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
@@ -227,21 +309,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", field.name,
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
-  const bool is_packed = array.attributes.contains("scale_factor") || array.attributes.contains("add_offset");
-  for (const auto& [name, default_value] : {std::pair("scale_factor", 1.0F), {"add_offset", 0.0F}}) {
-    if (!array.attributes.contains(name)) {
-      if (is_legacy || (!is_packed && !array.is_foreign) || !field.attributes.contains(name) ||
-          convert_to_float(field.attributes.at(name)) == default_value)
-        continue;
-      throw Error(fmt::format("\"{}\" has no attribute {}, but the field has {}", field.name, name,
-                              convert_to_float(field.attributes.at(name))));
-    }
-    const float value = convert_to_float(array.attributes.at(name));
-    if (field.attributes.contains(name) && (is_legacy || convert_to_float(field.attributes.at(name)) == value))
-      continue;
-    throw Error(fmt::format("\"{}\" holds packed values: it has the attribute {} = {}, and the field has not",
-                            field.name, name, value));
-  }
+  check_packing(array, field, is_legacy);
   std::vector<ElementRange> ranges = field.order;
   std::erase_if(ranges, [](ElementRange range) { return range.begin == range.end; });
   std::ranges::sort(ranges, {}, &ElementRange::begin);
@@ -251,18 +319,13 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
   }
   array.component_count = expected.component_count;
-  if (array.is_nan_missing && field.attributes.contains("_FillValue")) {
-    std::string nan = zarr::find_missing_marker({.name = array.name, .data_type = array.data_type}).value_or("");
-    if (nan != zarr::find_missing_marker(expected)) {
-      array.missing_values.push_back(nan);
-      (array.data_type[0] == '>' ? nan.front() : nan.back()) ^= '\x80';  // Arithmetic gives a NaN with the sign bit.
-      array.missing_values.push_back(nan);
-    }
-  }
-  if (array.missing_values.empty()) return {array, {}};
+  array.is_nan_missing &= field.attributes.contains("_FillValue");
+  if (array.missing_values.empty() && !array.is_nan_missing) return {array, {}};
   Replacement replacement{array.missing_values, zarr::find_missing_marker(expected).value_or("")};
   std::erase_if(replacement.missing_values,
                 [&](const std::string& value) { return replacement.marker.empty() || value == replacement.marker; });
+  array.is_nan_missing &=
+      replacement.marker != zarr::find_missing_marker({.name = array.name, .data_type = array.data_type});
   return {array, replacement};
 }
 
@@ -276,6 +339,7 @@ class ArrayLoad {
         arguments_(std::move(arguments)),
         replacement_(match.replacement),
         site_(site) {
+    if (match.array.is_nan_missing) nan_arguments_ = {match.array.data_type, replacement_.marker};
     arguments_.scalars_per_piece = zarr::choose_piece_size(match.array);
     const ElementOrder order(field);
     const auto add_piece = [&](const std::vector<ElementRange>& elements) {
@@ -306,7 +370,9 @@ class ArrayLoad {
       arguments_.first_piece = piece;
       if (are_loaded[piece] == 0)
         results.emplace_back(launch_task(pieces_[piece].handle, {.placement = coordinator_placement}));
-      if (!replacement_.missing_values.empty()) launch_replacement(pieces_[piece].handle);
+      if (!replacement_.missing_values.empty())
+        launch_replacement(replacement_task, piece, storage::encode(replacement_));
+      if (!nan_arguments_.empty()) launch_replacement(nan_replacement_task, piece, storage::encode(nan_arguments_));
       runtime_.destroy(pieces_[piece], site_);
     }
     if (results.empty() || runtime_.wait(runtime_.reduce(Reduction::min, results, site_), site_) != 0) return;
@@ -324,17 +390,16 @@ class ArrayLoad {
     return runtime_.launch_dynamic(load_task, launch, site_);
   }
 
-  void launch_replacement(Handle subset) {
-    const DynamicAccess access{field_, subset, Privilege::read_write};
-    const std::string bytes = storage::encode(replacement_);
-    runtime_.launch_dynamic(replacement_task, {.accesses = {&access, 1}, .arguments = std::as_bytes(std::span(bytes))},
-                            site_);
+  void launch_replacement(const TaskType& task, std::size_t piece, const std::string& arguments) {
+    const DynamicAccess access{field_, pieces_[piece].handle, Privilege::read_write};
+    runtime_.launch_dynamic(task, {.accesses = {&access, 1}, .arguments = std::as_bytes(std::span(arguments))}, site_);
   }
 
   Runtime& runtime_;
   Handle field_;
   LoadArguments arguments_;
   Replacement replacement_;
+  std::vector<std::string> nan_arguments_;  ///< Empty if NaNs stay.
   CallSite site_;
   std::vector<Subset> pieces_;
   Future<std::vector<std::uint32_t>> are_loaded_;
@@ -343,7 +408,8 @@ class ArrayLoad {
 }  // namespace
 
 StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
-  const StoreView view = fetch_store_view(*this, *frontend_, path, site);
+  const auto end_read = begin_store_read(*frontend_);
+  const StoreView view = fetch_store_view(*this, path, site);
   zarr::Store store;
   call_with_store_errors("describe_store", site, path, [&] { store = parse_store_view(view); });
   StoreDescription description{store.attributes, {}};
@@ -353,7 +419,8 @@ StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
 
 Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, CallSite site) {
   const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
-  const StoreView view = fetch_store_view(*this, *frontend_, path, site);
+  auto end_read = begin_store_read(*frontend_);
+  const StoreView view = fetch_store_view(*this, path, site);
   zarr::Store store;
   std::vector<MatchedArray> arrays;
   call_with_store_errors("load_fields", site, path, [&] {
@@ -378,6 +445,7 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
   }
   for (ArrayLoad& load : loads) load.finish_load();
   loads.clear();
+  std::move(end_read).Invoke();
   frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}, true); });
   frontend_->has_loaded_store = true;
   return store.attributes;

@@ -283,6 +283,7 @@ class ParallelBackend final : public Backend {
     } else {
       stream_.pause_program_timer();
       update_stall_detector();
+      files::report_release(stream_.position);
       const bool is_awaited = stream_.context.options.are_outputs_synchronous && occurrence.fragment->ends_with_output;
       lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
         epoch.release_fragment(occurrence);

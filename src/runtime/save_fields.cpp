@@ -52,12 +52,14 @@ void list_files_of_closure(const TaskContext& context) {
 constexpr TaskType save_task = define_internal_task("save_fields", list_store_files);
 constexpr TaskType closure_save_task = define_internal_task("save_fields", list_files_of_closure);
 
-/// The arguments with which Reprise 0.4.0 saved `fields`: it took big-endian numbers for bytes.
+/// The arguments with which Reprise 0.4.0 saved `fields`: it took big-endian numbers for bytes, and described no
+/// element.
 std::string encode_untyped_arguments(const detail::Frontend& frontend, const std::vector<NamedField>& fields,
                                      zarr::Store store, std::uint64_t point_count) {
   storage::SaveArguments arguments{point_count, {}, {}};
   for (std::size_t index = 0; index < fields.size(); ++index) {
     if (fields[index].is_big_endian) store.arrays[index] = describe_untyped_field(frontend, fields[index]);
+    erase_element_description(store.arrays[index]);
     arguments.arrays.push_back({store.arrays[index]});
   }
   arguments.metadata = zarr::format_metadata(store);
@@ -135,9 +137,12 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     accesses.push_back({fields[index].field, lists.back().handle, Privilege::read});
   }
   std::string encoded_arguments = storage::encode(arguments);
-  // The digest must stay that of a run of 0.4.0, so the byte order travels in a closure, which it leaves out.
+  // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out.
   std::shared_ptr<const std::string> closure;
-  if (std::ranges::any_of(fields, &NamedField::is_big_endian)) {
+  const auto has_element_type = [](const zarr::Array& array) {
+    return array.attributes.contains(zarr::element_type_attribute);
+  };
+  if (std::ranges::any_of(fields, &NamedField::is_big_endian) || std::ranges::any_of(store.arrays, has_element_type)) {
     closure = std::make_shared<std::string>(encoded_arguments);
     try {
       encoded_arguments = encode_untyped_arguments(*frontend_, fields, store, arguments.point_count);

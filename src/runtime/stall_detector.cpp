@@ -13,9 +13,11 @@ namespace {
 /// A task that is only slow to get a lock causes a recovery, but no wrong result.
 constexpr std::chrono::seconds sample_interval{1};
 
-/// As sample_blocked_threads(), but the issuing thread must also stay in one call of the runtime.
+/// As sample_blocked_threads(), but the issuing thread must also stay in one call of the runtime. No other thread can
+/// release a lock that it holds.
 std::optional<std::string> sample_blocked_process() {
-  const std::optional<std::string> sample = sample_blocked_threads();
+  const std::optional<std::string> sample =
+      detail::Frontend::holds_library_lock ? std::optional<std::string>("") : sample_blocked_threads();
   if (!sample || !detail::Frontend::is_in_backend) return std::nullopt;
   return *sample + ' ' + std::to_string(detail::IssueState::next_position);
 }

@@ -58,7 +58,12 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
   if (field.is_big_endian && array.data_type[0] == '<') array.data_type[0] = '>';
   array.dimensions = field.dimensions;
   array.attributes = field.attributes;
+  if (entry.type.stored_scalar == ScalarType::uint8) array.attributes[zarr::element_type_attribute] = array.data_type;
   return array;
+}
+
+void erase_element_description(zarr::Array& array) {
+  for (const char* name : {zarr::element_type_attribute, zarr::member_names_attribute}) array.attributes.erase(name);
 }
 
 zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField field) {
@@ -66,7 +71,9 @@ zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField 
   const std::uint32_t key = frontend.registry.find_field_key(field.field);
   if (key != 0 && frontend.registry.get_field(key).type.scalar == ScalarType::none && field.scalar == ScalarType::none)
     field.scalar = ScalarType::uint8;
-  return describe_field(frontend, field);
+  zarr::Array array = describe_field(frontend, field);
+  erase_element_description(array);
+  return array;
 }
 
 ElementOrder::ElementOrder(const NamedField& field) : ranges_(field.order) {

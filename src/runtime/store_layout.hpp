@@ -19,6 +19,9 @@ std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, st
 /// Returns the array that `field` is saved as. Throws Error if its members contradict the field.
 zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& field);
 
+/// Removes the attributes that describe an element of an array of bytes.
+void erase_element_description(zarr::Array& array);
+
 /// As describe_field(), but with bytes for a type that cannot be reduced, as C, Fortran and Reprise 0.3 save it.
 zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField field);
 

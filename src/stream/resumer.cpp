@@ -189,6 +189,11 @@ void Resumer::restore_checkpoint() {
   stream_.context.checkpoints->finish_resume();
   files::start_execution();
   stream_.report_progress();
+  if (!stream_.is_reading_store || !stream_.context.outputs) return;
+  // The call has flushed the outputs in an earlier epoch, and this epoch's node 0 may have to restore them.
+  const auto are_outputs_restored = [this] { return stream_.context.outputs->is_published(0); };
+  if (stream_.block_until) return stream_.block_until(are_outputs_restored);
+  while (!are_outputs_restored()) stream_.context.clock->sleep_for(std::chrono::milliseconds(1));
 }
 
 void Resumer::restore_measurements() {

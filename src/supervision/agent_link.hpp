@@ -55,6 +55,7 @@ struct ProgramConfig {
   bool is_math_portable = false;  ///< The math library must not use FMA.
   std::string pin_directory;
   std::uint32_t kept_checkpoint_count = 1;
+  bool has_resume_name = false;                  ///< The command is a `--resume-from`, or continues one.
   bool can_reject_checkpoint = false;            ///< The agents accept a CheckpointMismatch.
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.

@@ -27,8 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
                                    checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,
                                    is_changed_program_accepted, is_math_portable, pin_directory, kept_checkpoint_count,
-                                   can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower, history_id,
-                                   command_ids, start_time, run_time_origin, command_pid, is_output_followed)
+                                   has_resume_name, can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower,
+                                   history_id, command_ids, start_time, run_time_origin, command_pid,
+                                   is_output_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
                                    is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)

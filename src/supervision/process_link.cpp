@@ -51,8 +51,10 @@ int receive_descriptor(const Descriptor& connection) {
   message.msg_iov = &part;
   message.msg_iovlen = 1;
   files::DescriptorMessage control;
-  control.prepare_receiving(message);
-  const ssize_t size = TEMP_FAILURE_RETRY(recvmsg(connection.get(), &message, MSG_CMSG_CLOEXEC));
+  const ssize_t size = files::receive_reply([&] {
+    control.prepare_receiving(message);
+    return recvmsg(connection.get(), &message, MSG_CMSG_CLOEXEC);
+  });
   if (size >= 0) errno = size == 0 ? ECONNRESET : EMFILE;
   const Descriptor received(size > 0 ? files::DescriptorMessage::get_descriptor(message) : -1);
   // The script may have closed a standard stream.

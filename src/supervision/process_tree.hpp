@@ -37,6 +37,9 @@ struct ThreadActivity {
   bool has_timer = false;  ///< Some thread is in sleep().
 };
 ThreadActivity read_thread_activity(pid_t pid);
+/// Whether `pid` has a POSIX timer, as timeout(1) does, or a thread in a system call that has a timeout or waits for a
+/// file lock. pause() counts too, since /proc does not show a pending alarm().
+bool is_in_finite_wait(pid_t pid);
 
 struct ProcessDescriptor {
   int number = 0;

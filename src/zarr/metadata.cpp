@@ -125,8 +125,8 @@ json format_fill_value(const Array& array) {
                           array.name, value.dump(-1, ' ', false, json::error_handler_t::replace), array.data_type));
 }
 
-/// Sets the fill value and the missing values of a foreign `array`.
-void parse_fill_values(Array& array, const json& fill_value, const json& attributes) {
+/// Sets the fill value, the missing values and the decoded type of a foreign `array`.
+void parse_fill_values(Array& array, const json& fill_value, const json& attributes, bool has_all_conventions) {
   const std::string zero(array.get_scalar_size(), '\0');
   // zarr omits chunks of zeros from an array without a fill value.
   array.fill_value = fill_value.is_null() ? zero : encode_scalar(array.data_type, fill_value).value_or("");
@@ -137,12 +137,24 @@ void parse_fill_values(Array& array, const json& fill_value, const json& attribu
   if (!markers.is_array()) markers = json::array({markers});
   markers.push_back(attributes.value(fill_value_attribute, json()));
   // Only xarray, which also names the dimensions, encodes NaN as the fill value. Zero is zarr's default.
-  if (!array.dimensions.empty() && array.fill_value != zero) markers.push_back(fill_value);
+  const bool is_from_xarray =
+      has_all_conventions ? attributes.contains(dimensions_attribute) : !array.dimensions.empty();
+  if (is_from_xarray && array.fill_value != zero) markers.push_back(fill_value);
+  // Classic NetCDF has only signed types and DAP 2 only unsigned bytes. xarray keeps the attribute that corrects them.
+  const json is_unsigned = attributes.value("_Unsigned", json());
+  array.decoded_type = array.data_type;
+  if (array.data_type[1] == 'i' && is_unsigned == "true") array.decoded_type[1] = 'u';
+  if (array.data_type[1] == 'u' && is_unsigned == "false" && has_all_conventions) array.decoded_type[1] = 'i';
   for (const json& marker : markers) {
-    const std::optional<std::string> bytes = encode_scalar(array.data_type, marker);
+    std::optional<std::string> bytes = encode_scalar(array.data_type, marker);
+    if (!bytes && has_all_conventions) bytes = encode_scalar(array.decoded_type, marker);
     const bool is_nan = std::find(marker.begin(), marker.end(), "NaN") != marker.end();
     if (bytes && !is_nan) array.missing_values.push_back(*bytes);
-    array.is_nan_missing |= bytes && is_nan && array.data_type[1] == 'f';
+    if (!bytes || !has_all_conventions) continue;
+    array.is_nan_missing |= is_nan;
+    if (array.data_type[1] != 'f' || marker != 0) continue;
+    for (const double signed_zero : {0.0, -0.0})
+      array.missing_values.push_back(encode_scalar(array.data_type, signed_zero).value());
   }
 }
 
@@ -158,7 +170,7 @@ std::size_t parse_lengths(const json& list, std::vector<std::size_t>& lengths) {
 
 Array parse_array(const MetadataFiles& files, const std::string& name) {
   const json metadata = parse_object(files, name + "/.zarray");
-  json attributes = parse_object(files, name + "/.zattrs");
+  const json attributes = parse_object(files, name + "/.zattrs");
   const json& data_type = metadata.at("dtype");
   Array array{name, data_type.is_string() ? data_type.get<std::string>() : data_type.dump()};
   const std::size_t scalar_count = parse_lengths(metadata.at("shape"), array.shape);
@@ -168,8 +180,8 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
     throw Error(fmt::format("the shape or the chunks of \"{}\" are invalid", name));
   }
   array.dimensions = attributes.value(dimensions_attribute, array.dimensions);
-  attributes.erase(dimensions_attribute);
   array.attributes = parse_attributes(attributes);
+  array.attributes.erase(dimensions_attribute);
   if (const json& compressor = metadata.at("compressor"); !compressor.is_null()) array.compressor = compressor.at("id");
   array.is_column_major = metadata.at("order") == "F";
   array.separator = metadata.value("dimension_separator", json()) == "/" ? '/' : '.';
@@ -187,7 +199,7 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
         R"(the chunk {}/{}, but its .zarray has {} dimensions and the dimension_separator "{}": another key layout)",
         name, key->second, array.shape.size(), array.separator);
   } else if (array.is_foreign) {
-    parse_fill_values(array, metadata.at("fill_value"), attributes);
+    parse_fill_values(array, metadata.at("fill_value"), attributes, files.contains(all_conventions_key));
   }
   return array;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <nlohmann/json.hpp>
 #include <span>
@@ -59,6 +60,14 @@ std::optional<std::string> encode_real(std::size_t size, const json& value) {
                     : get_low_bytes(convert_to_float16(*number), size);
 }
 
+bool is_nan(std::span<const char> real, bool is_big_endian) {
+  std::uint64_t bits = 0;  // With the sign as the highest bit.
+  std::memcpy(&bits, real.data(), real.size());
+  bits = is_big_endian ? __builtin_bswap64(bits) : bits << (64 - 8 * real.size());
+  const int exponent_bit_count = real.size() == sizeof(double) ? 11 : (real.size() == sizeof(float) ? 8 : 5);
+  return bits << 1 > ~std::uint64_t{0} << (64 - exponent_bit_count);
+}
+
 json convert_to_complex(const json& value) { return value.is_array() ? value : json::array({value, 0}); }
 
 }  // namespace
@@ -99,6 +108,14 @@ json format_scalar(std::string_view data_type, const json& value) {
   const __int128_t integer = parse_integer(value).value();
   if (data_type[1] == 'b') return integer != 0;
   return integer < 0 ? json(static_cast<std::int64_t>(integer)) : json(static_cast<std::uint64_t>(integer));
+}
+
+void replace_nans(std::string_view data_type, std::span<char> scalars, std::string_view marker) {
+  const std::size_t part_size = data_type[1] == 'c' ? marker.size() / 2 : marker.size();
+  for (std::size_t offset = 0; offset < scalars.size(); offset += part_size) {
+    if (is_nan(scalars.subspan(offset, part_size), data_type[0] == '>'))
+      std::ranges::copy(marker, &scalars[offset - offset % marker.size()]);
+  }
 }
 
 }  // namespace reprise::zarr

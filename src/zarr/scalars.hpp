@@ -3,6 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -20,5 +21,7 @@ std::size_t get_scalar_size(std::string_view data_type);
 std::optional<std::string> encode_scalar(std::string_view data_type, const nlohmann::json& value);
 /// Returns the fill_value that the format requires for `value`, which `data_type` can represent.
 nlohmann::json format_scalar(std::string_view data_type, const nlohmann::json& value);
+/// Overwrites each NaN in `scalars` with `marker`. `data_type` is a real or complex floating-point type.
+void replace_nans(std::string_view data_type, std::span<char> scalars, std::string_view marker);
 
 }  // namespace reprise::zarr

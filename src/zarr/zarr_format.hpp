@@ -18,6 +18,14 @@ inline std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor)
   return (dividend + divisor - 1) / divisor;
 }
 
+/// The attributes of an array of bytes that give the scalar types of its elements, and NAME@OFFSET for each member.
+/// Stores of Reprise 0.4.0 and earlier have neither.
+inline constexpr const char* element_type_attribute = "reprise_element_type";
+inline constexpr const char* member_names_attribute = "reprise_member_names";
+/// The entry of MetadataFiles that selects all conventions of xarray. The wait logs of Reprise 0.4.0 lack it, and
+/// their loads must be replayed with the same launches.
+inline constexpr const char* all_conventions_key = "replaces-nan";
+
 struct Array {
   std::string name;
   std::string data_type{};  ///< In NumPy's notation, such as "<f8".
@@ -30,6 +38,7 @@ struct Array {
 
   // Only arrays that other programs have written differ in these.
   bool is_foreign = false;
+  std::string decoded_type{};  ///< `data_type` with the signedness that the attribute _Unsigned gives.
   std::string compressor{};
   std::string fill_value{};  ///< The bytes of each scalar of a missing chunk, or empty if every chunk must exist.
   std::vector<std::string> missing_values{};  ///< The bytes of the numbers that xarray reads as NaN.

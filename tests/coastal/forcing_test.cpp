@@ -181,7 +181,8 @@ TEST(Forcing, NoteThatNamesAZoneInAnotherLanguageIsRefused) {
     EXPECT_THAT([&] { parse_records(note + table); }, throws_input_error("mentions the time zone")) << note;
     EXPECT_EQ(parse_utc_dates(note + table, "UTC+1")[0], "2023-12-31 23:00");
   }
-  for (const char* note : {"# Zeit in UTC", "# Times in GMT", "# TIME PLOT OF THE WEST PIER", "# Legal notice"})
+  for (const char* note : {"# Zeit in UTC", "# Times in GMT", "# TIME PLOT OF THE WEST PIER", "# Legal notice",
+                           "# Station 8725520, Ft. Myers", "# time in Central harbour"})
     EXPECT_EQ(parse_utc_dates(note + table)[0], "2024-01-01 00:00") << note;
 }
 

@@ -16,6 +16,7 @@ from model import SequentialModel
 from record import Log, Record, get_events, hash_content, list_inactive_times, read_record
 
 EXIT_STATUS_AFTER_SIGTERM = 143
+ISOLATION_MARGIN_SECONDS = 0.5  # For the delays of the printing process and of its observer.
 
 
 class Checker:
@@ -127,7 +128,24 @@ class Checker:
         if {path: hashes[-1] for path, hashes in versions.items()} not in self.record.final_outputs.values():
             yield f"no directory holds the last version of all {len(versions)} output files"
 
+    def list_unrecorded_batches(self) -> set[tuple[float, Path]]:
+        """Returns the time and the log of at most one batch of lines for each isolation of a printing node."""
+        print_times: dict[str, list[float]] = {}
+        for _, (time, line) in get_events(self.record.commands, "line"):
+            print_times.setdefault(line, []).append(time)
+        batches = set()
+        for log, (start_time, end_time, is_pause) in get_events(self.record.commands, "isolation"):
+            # Only a node that was paused just before its write may print a line after its successor.
+            times = [time for time, line in log.events["line"]
+                     if len(print_times[line]) > 1 and (is_pause or time == min(print_times[line]))
+                     and min(print_times[line]) >= start_time - ISOLATION_MARGIN_SECONDS
+                     and time <= end_time + ISOLATION_MARGIN_SECONDS]
+            if times:
+                batches.add((max(times), log.path))
+        return batches
+
     def check_standard_output(self) -> Iterator[str]:
+        unrecorded_batches = self.list_unrecorded_batches()
         line_indices = {line: index for index, line in enumerate(self.model.printed_lines)}
         printers: dict[int, list[tuple[float, Log]]] = {index: [] for index in line_indices.values()}
         for log in self.record.commands:
@@ -144,7 +162,8 @@ class Checker:
             line = self.model.printed_lines[index]
             if not appearances and self.record.is_complete:
                 yield f"line {line!r} never appeared"
-            # Only the death of the printing process may repeat a line.
+            # Only the death or the isolation of the printing process may repeat a line.
+            appearances = [(time, log) for time, log in appearances if (time, log.path) not in unrecorded_batches]
             for _, log in sorted(appearances, key=lambda appearance: appearance[0])[:-1]:
                 if any(status >= 0 for _, status in log.events["exit"]):
                     yield f"line {line!r} appeared again after {log.path} printed it, although that was not killed"

@@ -196,6 +196,22 @@ class CheckerTest(unittest.TestCase):
         shutil.copy(self.command, self.record / "command-copy.jsonl")
         self.assertEqual(self.list_failed_checks(), {"check_standard_output"})
 
+    def test_accepts_one_repeated_batch_at_an_isolation(self) -> None:
+        """Two lines of the original command, at `original_time`, appear again in the log of an isolated node."""
+        lines = [line for _, line in read_record([self.record], False).commands[0].events["line"][:2]]
+        other_command = self.record / "command-0.jsonl"
+        for original_time, times, is_pause, is_accepted in [
+                (11, (10, 10), False, True), (11, (10, 10.1), False, False), (11, (9, 9), False, False),
+                (11, (12, 12), False, False), (11, (12, 12), True, True), (11, (13, 13), True, False),
+                (5, (12, 12), True, False)]:
+            self.replace_events(self.command.name, lambda event: [
+                ["line", original_time, event[2]] if event[0] == "line" and event[2] in lines else event])
+            other_command.unlink(missing_ok=True)
+            self.append_events(other_command, *(["line", time, line] for time, line in zip(times, lines)),
+                               ["isolation", 10, 12, is_pause], ["exit", 20, 0])
+            self.assertEqual(self.list_failed_checks(), set() if is_accepted else {"check_standard_output"},
+                             (original_time, times, is_pause))
+
     def test_rejects_a_failure_status_and_a_crash(self) -> None:
         for status in (1, -signal.SIGSEGV):
             (self.record / "command-other.jsonl").write_text(json.dumps(["exit", 0, status]) + "\n")

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -150,6 +150,16 @@ class Deployment:
             # A command that was still starting is not among `pids`.
             while not wait_until(lambda: self.observers[index].poll() is not None, 1):
                 send_signal(list(self.list_processes(index)), signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def record_isolation(self, nodes: list[int], is_pause: bool) -> Iterator[None]:
+        """Records that the other nodes get no message from `nodes` meanwhile. A launcher is never isolated."""
+        start_time = time.time()
+        yield
+        for node in nodes if self.network else []:
+            for path in self.record_directories[node].glob(f"command-*-{self.observers[node].pid}.jsonl"):
+                with path.open("a") as log:
+                    log.write(json.dumps(["isolation", start_time, time.time(), is_pause]) + "\n")
 
     def get_run_directory(self, node: int) -> Path:
         return self.directory / f"run-{node if self.network else 0}"

@@ -78,8 +78,10 @@ class FaultInjector:
         self.pause_processes(self.deployment.list_programs(self.choose_node()))
 
     def pause_node(self) -> None:
-        self.pause_processes([pid for node in self.choose_minority()
-                              for pid in self.deployment.list_node_processes(node)])
+        nodes = self.choose_minority()
+        pids = [pid for node in nodes for pid in self.deployment.list_node_processes(node)]
+        with self.deployment.record_isolation(nodes, is_pause=True):
+            self.pause_processes(pids)
 
     def kill_agent(self) -> None:
         node = self.choose_node()
@@ -96,9 +98,11 @@ class FaultInjector:
 
     def cut_off_nodes(self) -> None:
         assert self.deployment.network
-        self.deployment.network.set_partition(self.choose_minority())
-        self.wait_for_survivors()
-        self.deployment.network.set_partition([])
+        nodes = self.choose_minority()
+        with self.deployment.record_isolation(nodes, is_pause=False):
+            self.deployment.network.set_partition(nodes)
+            self.wait_for_survivors()
+            self.deployment.network.set_partition([])
 
     def replace_disk(self) -> None:
         nodes = self.choose_minority()[:2]

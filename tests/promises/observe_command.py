@@ -15,11 +15,11 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import IO
 
 from record import hash_outputs
 
 POLL_INTERVAL_SECONDS = 0.25
+PIPE_CAPACITY_BYTES = 65536
 
 
 def list_handovers(log_path: Path) -> list[int]:
@@ -40,9 +40,16 @@ class Observer:
     def append_event(self, *event: object) -> None:
         self.log.write(json.dumps(event).encode() + b"\n")
 
-    def record_lines(self, stream: IO[str]) -> None:
-        for line in stream:
-            self.append_event("line", time.time(), line)
+    def record_lines(self, descriptor: int) -> None:
+        """The lines of one read get the same time. A coordinator prints each batch of lines with one write."""
+        remainder = b""
+        while data := os.read(descriptor, PIPE_CAPACITY_BYTES):
+            read_time = time.time()
+            *lines, remainder = (remainder + data).split(b"\n")
+            for line in lines:
+                self.append_event("line", read_time, line.decode() + "\n")
+        if remainder:
+            self.append_event("line", time.time(), remainder.decode())
 
     def get_option(self, name: str) -> str:
         return self.command[self.command.index(name) + 1]
@@ -67,9 +74,10 @@ class Observer:
         report_path = self.name.with_suffix(".report")
         with self.name.with_suffix(".stderr").open("w") as error_file:
             process = subprocess.Popen([*self.command[:2], "--report", str(report_path), *self.command[2:]],
-                                       cwd=self.directory, stdout=subprocess.PIPE, stderr=error_file, text=True)
+                                       cwd=self.directory, stdout=subprocess.PIPE, stderr=error_file)
         signal.signal(signal.SIGTERM, lambda *_: process.terminate())
-        reader = threading.Thread(target=self.record_lines, args=(process.stdout,))
+        assert process.stdout
+        reader = threading.Thread(target=self.record_lines, args=(process.stdout.fileno(),))
         reader.start()
         while process.poll() is None:
             self.record_status()

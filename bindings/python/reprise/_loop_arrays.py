@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._values import encode_value
+from ._values import copy_in_axis_order, encode_value, get_axis_order
 
 # The index of the first array that is the same object, and the axes from the slowest to the fastest.
 Layout = tuple[int, list[int]]
@@ -69,9 +69,7 @@ def restore_shared_objects(initial_values: tuple[Any, ...], saved_values: tuple[
 
 def describe_arrays(arrays: list[NDArray[Any]]) -> list[Layout]:
     first_indices: dict[int, int] = {}
-    return [(first_indices.setdefault(id(array), index),
-             sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis])))
-            for index, array in enumerate(arrays)]
+    return [(first_indices.setdefault(id(array), index), get_axis_order(array)) for index, array in enumerate(arrays)]
 
 
 def create_array_restorer(layouts: list[Layout]) -> Callable[[NDArray[Any]], NDArray[Any]]:
@@ -81,7 +79,7 @@ def create_array_restorer(layouts: list[Layout]) -> Callable[[NDArray[Any]], NDA
     def restore_array(array: NDArray[Any]) -> NDArray[Any]:
         if len(arrays) < len(layouts):
             index, axes = layouts[len(arrays)]
-            array = arrays[index] if index < len(arrays) else array.transpose(axes).copy().transpose(np.argsort(axes))
+            array = arrays[index] if index < len(arrays) else copy_in_axis_order(array, axes)
         arrays.append(array)
         return array
 

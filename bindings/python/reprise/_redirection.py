@@ -1,11 +1,13 @@
 """Confines a task's `contextlib.redirect_stdout` or `redirect_stderr` to it, while other code runs at the same time."""
 
 import contextlib
+import functools
 import os
 import sys
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any
 
 from ._reprise import is_in_concurrent_task
@@ -27,6 +29,19 @@ task_targets: defaultdict[str, list[tuple[int, Any]]] = defaultdict(list)
 active_redirections: defaultdict[str, list[tuple[int, object]]] = defaultdict(list)
 # By stream name, id of the program's stream and level. They outlive their use, since print() only borrows sys.stdout.
 routers: dict[tuple[str, int, int], "StreamRouter"] = {}
+# Identifies one execution of a task, since each has its own context.
+task_token: ContextVar[object] = ContextVar("task_token")
+# By the id of a worker, the token of its latest task that has redirected a stream.
+worker_tokens: dict[int, object] = {}
+
+
+def get_task_token() -> object:
+    """Returns the token of the calling task, or of the task that has started the calling thread, or None."""
+    if not is_in_concurrent_task():
+        return getattr(threading.current_thread(), "_reprise_task_token", None)
+    if task_token.get(None) is None:
+        task_token.set(object())
+    return task_token.get()
 
 
 class StreamRouter:
@@ -42,7 +57,9 @@ class StreamRouter:
         thread_id = threading.get_ident()
         owner_ids = [owner_id for owner_id, _ in list(active_redirections[self._stream_name])]
         if owner_ids and thread_id not in (*owner_ids, threading.main_thread().ident) and not is_in_concurrent_task():
-            thread_id = owner_ids[-1]  # That one may have started this thread.
+            token = get_task_token()
+            starter_ids = [owner_id for owner_id in owner_ids if token and worker_tokens.get(owner_id) is token]
+            thread_id = (starter_ids or owner_ids)[-1]  # A thread of a shared pool may work for any of them.
         return [self._program_stream, *(target for owner_id, target in targets if owner_id == thread_id)]
 
     def _use_stream(self, function: Callable[[Any], Any]) -> Any:
@@ -86,6 +103,7 @@ def enter_redirection(redirection: Any) -> Any:
         stream = getattr(sys, stream_name)
         active_redirections[stream_name].append((threading.get_ident(), redirection))
         if is_in_concurrent_task():
+            worker_tokens[threading.get_ident()] = get_task_token()
             thread_state.redirections.append(redirection)
             task_targets[stream_name].append((threading.get_ident(), redirection._new_target))
         else:
@@ -112,6 +130,14 @@ def exit_redirection(redirection: Any, *details: object) -> None:
 
 
 def isolate_redirections() -> None:
+    start_thread = threading.Thread.start
+
+    @functools.wraps(start_thread)
+    def start_with_token(thread: threading.Thread) -> None:
+        setattr(thread, "_reprise_task_token", get_task_token())
+        start_thread(thread)
+
+    setattr(threading.Thread, "start", start_with_token)
     base_class = contextlib.redirect_stdout.__base__
     setattr(base_class, "__enter__", enter_redirection)
     setattr(base_class, "__exit__", exit_redirection)

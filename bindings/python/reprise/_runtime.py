@@ -24,7 +24,7 @@ from ._modules import declare_modules
 from ._redirection import isolate_redirections
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._signature import check_skipped_bound_values
-from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
+from ._values import SCALAR_DTYPES, decode_dtype, decode_value, describe_element, encode_dtype, encode_value
 
 Attributes = Mapping[str, str | int | float]
 
@@ -73,6 +73,7 @@ def convert_fields(fields: Mapping[str, Field | StoredField], is_before_upgrade:
     for name, field in fields.items():
         stored = field if isinstance(field, StoredField) else StoredField(field)
         attributes = convert_attributes(stored.attributes, is_before_upgrade)
+        attributes.update(describe_element(stored.field.dtype.base))
         converted.append(_reprise.NamedField(name, stored.field, stored.dimensions, stored.shape, attributes))
     return converted
 

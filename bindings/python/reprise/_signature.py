@@ -85,10 +85,38 @@ def find_assigned_cells(code: CodeType) -> set[str]:
     return {instruction.argval for instruction in dis.get_instructions(code) if instruction.opname == "STORE_DEREF"}
 
 
+def encode_code(code: CodeType) -> tuple[Any, ...]:
+    """Omits the line numbers. The order of a frozenset depends on the hash seed."""
+    constants = [encode_code(value) if isinstance(value, CodeType) else
+                 sorted(map(repr, value)) if isinstance(value, frozenset) else repr(value) for value in code.co_consts]
+    return code.co_code, code.co_names, constants
+
+
+def list_global_names(code: CodeType) -> list[str]:
+    nested_codes = [value for value in code.co_consts if isinstance(value, CodeType)]
+    return [*code.co_names, *(name for nested_code in nested_codes for name in list_global_names(nested_code))]
+
+
+def encode_inline_code(function: Any, visited_ids: set[int]) -> tuple[Any, ...]:
+    """Encodes function and the global ones that it names, unless a file holds them, which is a declared input."""
+    if not callable(function) or id(function) in visited_ids:
+        return ()
+    visited_ids.add(id(function))
+    wrapped_code = encode_inline_code(inspect.getattr_static(function, "__wrapped__", None), visited_ids)
+    if type(function) is not FunctionType or os.path.isabs(function.__code__.co_filename):
+        return wrapped_code
+    defaults = encode_constant((*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()))
+    callees = [function.__globals__.get(name) for name in list_global_names(function.__code__)]
+    encoded_callees = [encode_inline_code(callee, visited_ids) for callee in callees]
+    return encode_code(function.__code__), defaults, *wrapped_code, *filter(None, encoded_callees)
+
+
 def encode_bound_values(function: Callable[..., Any]) -> bytes:
-    """Encodes the constant keyword-only defaults and closure variables of function and of those that it wraps."""
+    """Encodes constant keyword-only defaults, closure variables and inline code of function and those it wraps."""
     values: list[tuple[str, Any]] = []
+    inline_code: tuple[Any, ...] = ()
     while function is not None:
+        inline_code += encode_inline_code(function, set())
         if inspect.isfunction(function):
             values += (function.__kwdefaults__ or {}).items()
         if inspect.isfunction(function) and function.__closure__:
@@ -98,7 +126,7 @@ def encode_bound_values(function: Callable[..., Any]) -> bytes:
                     values += [] if name in assigned_names else [(name, cell.cell_contents)]
         function = getattr(function, "__wrapped__", None)  # type: ignore[assignment]
     constants = [(name, encoded) for name, value in values if (encoded := encode_constant(value)) is not None]
-    return marshal.dumps(constants, 2) if constants else b""
+    return marshal.dumps([*constants, *inline_code], 2) if constants or inline_code else b""
 
 
 def get_task_name(function: Callable[..., Any]) -> str:

@@ -1,7 +1,9 @@
 """Converts the values that a program passes to the runtime."""
 
 import gc
+import itertools
 import marshal
+import math
 import os
 import sys
 import time
@@ -12,6 +14,7 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
 
 from ._reprise import Field, Future
 
@@ -32,6 +35,42 @@ def encode_dtype(dtype: np.dtype[Any]) -> tuple[Any, tuple[int, ...]]:
 
 def decode_dtype(encoded: tuple[Any, tuple[int, ...]]) -> np.dtype[Any]:
     return np.dtype((descr_to_dtype(encoded[0]), encoded[1]))  # type: ignore[no-untyped-call]
+
+
+def list_scalars(dtype: np.dtype[Any], offset: int = 0) -> list[tuple[int, np.dtype[Any], int]]:
+    """Returns the offset, the dtype and the count of each run of consecutive scalars with one dtype."""
+    base, count = dtype.base, math.prod(dtype.shape)
+    if base.fields is None or base.names is None:
+        return [(offset, base, count)]
+    runs: list[tuple[int, np.dtype[Any], int]] = []
+    for index, name in itertools.product(range(count), base.names):
+        member, member_offset = base.fields[name][:2]
+        for begin, scalar, length in list_scalars(member, offset + index * base.itemsize + member_offset):
+            if runs and runs[-1][1] == scalar and runs[-1][0] + runs[-1][2] * scalar.itemsize == begin:
+                begin, _, previous_length = runs.pop()
+                length += previous_length
+            runs.append((begin, scalar, length))
+    return runs
+
+
+def list_members(dtype: np.dtype[Any], offset: int = 0) -> list[str]:
+    """Returns NAME@OFFSET, without blanks, for each member of a record and of its nested records."""
+    if dtype.fields is None or dtype.names is None:
+        return []
+    members = []
+    for name in dtype.names:
+        member, member_offset = dtype.fields[name][:2]
+        members += ["_".join(f"{name}@{offset + member_offset}".split()),
+                    *list_members(member.base, offset + member_offset)]
+    return members
+
+
+def describe_element(dtype: np.dtype[Any]) -> dict[str, str]:
+    """Returns the attributes of zarr_format.hpp for a dtype that a store holds as bytes, and none for another."""
+    if dtype.names is not None:
+        scalars = " ".join(f"{count}*{scalar.str}@{offset}" for offset, scalar, count in list_scalars(dtype))
+        return {"reprise_element_type": scalars, "reprise_member_names": " ".join(list_members(dtype))}
+    return {} if dtype.kind == "V" or get_scalar_type(dtype.newbyteorder("=")) else {"reprise_element_type": dtype.str}
 
 
 def encode_value(value: Any, futures: list[Future] | None = None, arrays: list[Any] | None = None) -> Any:
@@ -84,6 +123,31 @@ def decode_value(encoded: Any, futures: list[Future] | None = None,
         case "future", index if futures is not None:
             return futures[index]
     return encoded
+
+
+def get_axis_order(array: NDArray[Any]) -> list[int]:
+    """Returns the axes from the slowest to the fastest. One that is broadcast or has length 1 keeps its position."""
+    strided_axes = [axis for axis in range(array.ndim) if array.strides[axis] != 0 and array.shape[axis] > 1]
+    sorted_axes = iter(sorted(strided_axes, key=lambda axis: -abs(array.strides[axis])))
+    return [next(sorted_axes) if axis in strided_axes else axis for axis in range(array.ndim)]
+
+
+def copy_in_axis_order(array: NDArray[Any], axes: list[int]) -> NDArray[Any]:
+    return array.transpose(axes).copy().transpose(np.argsort(axes))
+
+
+def encode_arguments(values: list[Any]) -> tuple[Any, list[list[int]] | None]:
+    """Returns the encoded values, and the axis order of each of their arrays unless all are row-major."""
+    arrays: list[NDArray[Any]] = []
+    encoded = encode_value(values, None, arrays)
+    return encoded, None if all(array.flags.c_contiguous for array in arrays) else list(map(get_axis_order, arrays))
+
+
+def decode_arguments(encoded: Any, axis_orders: list[list[int]] | None) -> Any:
+    if axis_orders is None:
+        return decode_value(encoded)
+    remaining_orders = iter(axis_orders)
+    return decode_value(encoded, None, lambda array: copy_in_axis_order(array, next(remaining_orders)))
 
 
 def normalize_loop_state(data: bytes) -> bytes:

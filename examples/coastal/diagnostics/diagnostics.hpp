@@ -34,8 +34,8 @@ Totals compute_tile_totals(std::span<const Flow> flow, std::span<const TracerMas
 /// `step` parameters count the steps that precede the fields. With an empty `output_directory`, no file is written.
 class Diagnostics {
  public:
-  /// `runtime` and `mesh` must outlive the diagnostics. With `should_mask_dry_stations`, the values of a dry station
-  /// are written as NaN.
+  /// `runtime` and `mesh` must outlive the diagnostics. The values of a dry station are written as NaN. Reprise 0.4.0
+  /// did so only with `should_mask_dry_stations`, which selects the task in a replay of its run.
   Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, const std::vector<Probe>& stations,
               std::vector<Probe> transect, std::filesystem::path output_directory, bool should_mask_dry_stations);
 

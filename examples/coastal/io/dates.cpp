@@ -85,9 +85,14 @@ std::pair<std::string, std::string> split_zone(const std::string& text) {
 
 /// Reads the clock as if it showed UTC, and stops before the first entry that is no date. `slash_format` is that of a
 /// date that ends with the year.
-std::vector<absl::Time> parse_leading_dates(std::span<const Entry> entries, const char* slash_format) {
+std::vector<absl::Time> parse_leading_dates(std::span<const Entry> entries, const char* slash_format,
+                                            const DateOptions& options) {
+  const bool has_day_after_year = options.declared_format.starts_with("ydm");
+  const char* point_format = options.declared_format.starts_with("md") ? "%m.%d.%E4Y" : "%d.%m.%E4Y";
   std::vector<std::string> formats;
-  for (const char* day : {"%E4Y-%m-%d", "%E4Y/%m/%d", "%d.%m.%E4Y", "%d-%b-%E4Y", "%d %b %E4Y", slash_format}) {
+  for (const char* day :
+       {has_day_after_year ? "%E4Y-%d-%m" : "%E4Y-%m-%d", has_day_after_year ? "%E4Y/%d/%m" : "%E4Y/%m/%d",
+        point_format, "%d-%b-%E4Y", "%d %b %E4Y", slash_format}) {
     for (const char* time : {"", " %H:%M", " %H:%M:%E*S", "T%H:%M", "T%H:%M:%E*S", " %I:%M %p", " %I:%M:%S %p"})
       formats.push_back(fmt::format("{}{}", day, time));
   }
@@ -189,8 +194,8 @@ bool has_own_zone(const std::string& date) { return !split_zone(date).second.emp
 
 std::vector<double> parse_dates(std::span<const Entry> entries, const std::string& file_name,
                                 const DateOptions& options) {
-  const std::vector<absl::Time> month_first = parse_leading_dates(entries, "%m/%d/%E4Y");
-  const std::vector<absl::Time> day_first = parse_leading_dates(entries, "%d/%m/%E4Y");
+  const std::vector<absl::Time> month_first = parse_leading_dates(entries, "%m/%d/%E4Y", options);
+  const std::vector<absl::Time> day_first = parse_leading_dates(entries, "%d/%m/%E4Y", options);
   const std::vector<absl::Time>& readings =
       options.is_day_first.value_or(day_first.size() > month_first.size()) ? day_first : month_first;
   if (readings.empty()) return {};

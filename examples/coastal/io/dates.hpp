@@ -17,6 +17,7 @@ struct DateOptions {
   /// Of the dates whose zone the file does not name, or names only as "local", "LST/LDT" or "CST". Empty for UTC.
   std::string local_zone{};
   std::optional<bool> is_day_first{};  ///< In a date such as 01/02/2024.
+  std::string declared_format{};       ///< The order of the parts, such as "mdy".
 };
 
 /// Whether `name` is UTC, an offset such as UTC-03:30, or a zone of the database such as America/New_York.

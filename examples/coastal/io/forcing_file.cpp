@@ -77,8 +77,10 @@ class ForcingParser {
       const std::string name = normalize_name(std::string(word));
       if (name.size() < 4 || name.find_first_not_of("ymdhst") != std::string::npos) {
         options.declared_zone += std::string(word);
-      } else if (name.starts_with("ddmm") || name.starts_with("mmdd")) {
-        options.is_day_first = name.starts_with('d');
+      } else if (name.find('d') != std::string::npos) {
+        std::string& order = options.declared_format = name;
+        order.erase(std::unique(order.begin(), order.end()), order.end());
+        if (order.starts_with("dm") || order.starts_with("md")) options.is_day_first = name.starts_with('d');
       }
     }
     return options;

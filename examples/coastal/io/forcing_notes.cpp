@@ -1,6 +1,7 @@
 // A note declares something if it is a key with a value, such as "Units: feet". Any other note can only mention it.
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -14,9 +15,14 @@
 namespace coastal::io {
 namespace {
 
+/// With single blanks, and a hyphen for an en dash or a minus sign.
+std::string normalize_text(const std::string& text) {
+  return join_unit_words(absl::StrReplaceAll(text, {{"\u2013", "-"}, {"\u2212", "-"}}));
+}
+
 std::vector<std::string> split_words(const std::string& text) {
   std::vector<std::string> words =
-      absl::StrSplit(join_unit_words(text), absl::ByAnyChar(" \t,;|=\"'#!()[]"), absl::SkipEmpty());
+      absl::StrSplit(normalize_text(text), absl::ByAnyChar(" \t,;|=\"'#!()[]"), absl::SkipEmpty());
   for (std::string& word : words) word.erase(word.find_last_not_of(".:") + 1);
   std::erase(words, "");
   return words;
@@ -31,16 +37,40 @@ std::string join_digits(const std::string& text, char decimal_separator) {
                                   : text + ' ' + std::regex_replace(text, group_comma, "$1");
 }
 
-bool mentions_other_zone(const std::string& previous_word, const std::string& word) {
+/// Returns the rest of a word that joins a vertical datum to it, such as "ft-NAVD88" or "MLLW/ft", and else `word`.
+std::string strip_datum(const std::string& word) {
+  static const std::string datum = R"((?:(?:NAVD|NGVD|IGLD)-?\d*|M(?:LL|L|H|HH)W|M[ST]L|LAT|CD|ODN|NAP|NH?N|AHD|STND))";
+  static const std::regex joined_datum("^" + datum + "[-/]|[-/]" + datum + "$", std::regex::icase);
+  return std::regex_replace(word, joined_datum, "");
+}
+
+/// Whether `word` is a pair such as "EST/EDT", or an offset that is_zone_name() rejects, such as "UTC+5.5".
+bool is_compound_zone(const std::string& word) {
+  static const std::regex offset(R"((UTC|GMT)[-+]\d{1,2}(\.\d+h?|h\d*|hrs?))", std::regex::icase);
+  const std::vector<std::string> parts = absl::StrSplit(word, absl::ByAnyChar("/-"), absl::SkipEmpty());
+  const auto is_utc = [](const std::string& part) { return contains_word("utc gmt z", normalize_name(part)); };
+  return std::regex_match(word, offset) ||
+         (std::ranges::all_of(parts, is_zone_name) && !std::ranges::all_of(parts, is_utc));
+}
+
+/// `words` end with the word to test.
+bool mentions_other_zone(std::span<const std::string> words, bool is_last_word) {
   constexpr std::string_view regions = "eastern central mountain pacific atlantic alaska hawaii european";
+  const std::string& word = words.back();
+  const std::string previous_word = words.size() > 1 ? words[words.size() - 2] : "";
+  const bool can_follow_in = is_last_word || previous_word == "US";  // Not in "time in Central harbour".
+  std::size_t index = words.size() - 1;
+  while (index > 0 && contains_word(can_follow_in ? "in is are us" : "is are", normalize_name(words[index - 1])))
+    --index;
+  const bool follows_time = index > 0 && contains_word("time times timestamps", normalize_name(words[index - 1]));
   const std::string previous_name = normalize_name(previous_word);
   const std::string name = normalize_name(word);
   if (contains_word("standardtime daylighttime summertime daylightsaving", previous_name + name) ||
       (contains_word(regions, previous_name) && name == "time") ||
-      (contains_word("time times are", previous_name) && contains_word(regions, name)))
+      ((follows_time || previous_name == "are") && contains_word(regions, name)))
     return true;
   if (!absl::ascii_isalpha(word[0])) return contains_word("utc gmt", previous_name) && is_zone_name(word);
-  return is_zone_name(word) && !contains_word("utc gmt z", name);
+  return (is_zone_name(word) && !contains_word("utc gmt z", name)) || is_compound_zone(word);
 }
 
 /// Finds local time, or a zone, in the languages of other coasts. `words` end with the word to test.
@@ -84,7 +114,8 @@ constexpr auto other_conventions = std::to_array<std::pair<Quantity, std::string
       "multiplyby dividedby divideby scaledby"},
      {Quantity::elevation, "positivedown positivedownward positivedownwards"},
      {Quantity::wind_direction,
-      "toward towards blowingto oceanographicconvention counterclockwise anticlockwise magnetic"}});
+      "toward towards blowingto blowsto blowto oceanographicconvention mathematicalconvention cartesianconvention "
+      "counterclockwise anticlockwise magnetic"}});
 
 class NoteReader {
  public:
@@ -113,20 +144,27 @@ class NoteReader {
   }
 
   void refuse_mentions(const Entry& note) const {
+    static const std::regex fort_name(R"(Ft\.? [A-Z][a-z])");
     std::string previous_word;
+    const std::string text = normalize_text(note.text);
     const std::vector<std::string> words = split_words(note.text);
     for (const std::string& word : words) {
       const std::string phrase = normalize_name(previous_word + word);
       // A measure such as "6 minute" or "33 ft" says nothing about the columns.
-      if (!is_number(previous_word) && normalize_name(word) != "in") {
-        refuse_unit(note, word, contains_word("englishunits imperialunits", phrase));
+      const bool is_measure =
+          is_number(previous_word) && absl::StrContains(text, fmt::format("{} {}", previous_word, word));
+      const bool is_fort = word == "Ft" && std::regex_search(text, fort_name);
+      if (!is_measure && !is_fort && normalize_name(word) != "in") {
+        refuse_unit(note, strip_datum(word), contains_word("englishunits imperialunits", phrase));
         if (const std::size_t index = word.find_last_of("_:"); index < word.size() - 1)
           refuse_unit(note, word.substr(index + 1), false);
       }
       refuse_convention(note, word, phrase);
+      refuse_date_format(note, word);
       if (!local_zone_.empty() && lacks_zone()) refuse_contradicting_zone(note, words, &word - words.data());
       if (local_zone_.empty() && lacks_zone() &&
-          (mentions_other_zone(previous_word, word) || mentions_foreign_zone({words.data(), &word + 1}))) {
+          (mentions_other_zone({words.data(), &word + 1}, &word == &words.back()) ||
+           mentions_foreign_zone({words.data(), &word + 1}))) {
         table_.throw_error(note.line_number,
                            "the text mentions the time zone {}, but column {} has none; add it in brackets, or pass "
                            "--time-zone",
@@ -225,13 +263,27 @@ class NoteReader {
 
   /// `phrase` is `word` with the word before it.
   void refuse_convention(const Entry& note, const std::string& word, const std::string& phrase) const {
+    const bool is_destination = contains_word("goingto goesto headingto movingto pointingto", phrase) &&
+                                absl::StrContains(normalize_name(note.text), "direction");
     for (const auto& [quantity, names] : other_conventions) {
       if (table_.find_column(quantity) != nullptr &&
-          (contains_word(names, normalize_name(word)) || contains_word(names, phrase)))
+          (contains_word(names, normalize_name(word)) || contains_word(names, phrase) ||
+           (is_destination && quantity == Quantity::wind_direction)))
         table_.throw_error(note.line_number,
                            "{} suggests a convention that is not applied; convert the values, and remove this text",
                            quote_text(word));
     }
+  }
+
+  /// Refuses a format that would exchange the day and the month of dates whose column declares none.
+  void refuse_date_format(const Entry& note, const std::string& word) const {
+    static const std::regex month_first(R"(mm?\.dd?\.y+)", std::regex::icase);
+    static const std::regex day_after_year(R"(y+[-/]dd?[-/]mm?)", std::regex::icase);
+    if (!has_dates_ || absl::StrContains(normalize_name(times_.unit), "yy")) return;
+    const bool has_points = absl::StrContains(times_.entries[0].text.substr(0, 3), '.');
+    if (!std::regex_match(word, has_points ? month_first : day_after_year)) return;
+    table_.throw_error(note.line_number, "the text mentions the date format {}; add it in brackets to column {}",
+                       quote_text(word), quote_text(times_.title));
   }
 
   void refuse_unit(const Entry& note, const std::string& word, bool is_unit_system) const {

@@ -36,6 +36,8 @@ constexpr std::size_t max_queued_event_count = 4096;
 /// Blosc calls posix_memalign() for each block that the storage server receives. glibc 2.36 rarely reuses these buffers
 /// once they are freed, and keeps their pages resident until malloc_trim().
 constexpr int heap_trim_interval_milliseconds = 2000;
+/// After SIGINT, a disk that hangs delays the exit by this time.
+constexpr Duration interrupt_timeout = std::chrono::seconds(5);
 
 /// In the directory of a `reprise node` that the user has interrupted, or that has seen the end of its run.
 constexpr const char* exit_marker_name = "clean-exit";
@@ -48,7 +50,8 @@ void write_exit_marker(const AgentConfig& agent) {
 AgentConfig complete_config(const ProcessConfig& config) {
   AgentConfig agent = config.agent;
   agent.command_hash = hash_command(config.command, agent.is_changed_program_accepted);
-  agent.argument_hash = hash_command(config.command, false) + (agent.is_changed_program_accepted ? 1 : 0);
+  agent.argument_hash = hash_command(config.command, false);
+  agent.shared_argument_hash = hash_command({config.command.begin() + 1, config.command.end()}, false);
   agent.has_fma = !is_math_portable();
   std::error_code ignored;
   agent.has_crashed = !remove(Path(agent.directory) / exit_marker_name, ignored) && !agent.has_launcher;
@@ -72,15 +75,13 @@ bool is_superseded(const Event& queued_event, const Event& event) {
 class SystemHost final : public Host {
  public:
   SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event,
-             RunDeleter delete_earlier_run)
-      : config_(config), deliver_event_(std::move(deliver_event)), delete_earlier_run_(std::move(delete_earlier_run)) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    // SIGUSR1 acts like SIGTERM, because mpirun forwards it and does not follow it with SIGKILL.
-    for (const int signal_number : {SIGTERM, SIGUSR1, SIGINT}) sigaddset(&signals, signal_number);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+             RunDeleter delete_earlier_run, UnprintedIndexGetter get_unprinted_index)
+      : config_(config),
+        deliver_event_(std::move(deliver_event)),
+        delete_earlier_run_(std::move(delete_earlier_run)),
+        get_unprinted_index_(std::move(get_unprinted_index)) {
     // Both threads end with the process.
-    std::thread([this, descriptor = signalfd(-1, &signals, SFD_CLOEXEC)] { watch_signals(descriptor); }).detach();
+    std::thread([this] { watch_signals(); }).detach();
     std::thread([this] { deliver_events(); }).detach();
   }
 
@@ -138,7 +139,17 @@ class SystemHost final : public Host {
 
   bool has_pending_lines() override {
     const std::scoped_lock lock(mutex_);
-    return std::ranges::any_of(events_, [](const Event& event) { return std::holds_alternative<OutputLines>(event); });
+    return has_queued_lines();
+  }
+
+  void handle_interrupt(const std::function<void(std::optional<std::uint64_t>)>& save_line_count) override {
+    if (!is_interrupted_) return;
+    std::unique_lock lock(mutex_);
+    has_changed_.wait(lock, [&] { return unprinted_index_ || !has_queued_lines(); });
+    const std::optional<std::uint64_t> unprinted_index = unprinted_index_;
+    lock.unlock();
+    save_line_count(unprinted_index);
+    exit_process(false);
   }
 
   bool is_termination_requested() override { return is_termination_requested_; }
@@ -164,9 +175,16 @@ class SystemHost final : public Host {
   }
 
  private:
-  void wake_agent() {
+  /// Returns false if no agent is running.
+  bool wake_agent() {
     const std::scoped_lock lock(wake_mutex_);
     if (wake_) wake_();
+    return wake_ != nullptr;
+  }
+
+  /// Requires the lock.
+  [[nodiscard]] bool has_queued_lines() const {
+    return std::ranges::any_of(events_, [](const Event& event) { return std::holds_alternative<OutputLines>(event); });
   }
 
   TlsFiles create_tls_files() {
@@ -178,21 +196,32 @@ class SystemHost final : public Host {
     return tls_files_;
   }
 
-  void watch_signals(int signal_descriptor) {
-    std::array<pollfd, 2> sources{pollfd{signal_descriptor, POLLIN, 0},
-                                  pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLRDHUP, 0}};
+  /// Leaves SIGINT pending, so that it also ends a delivery that waits for the reader of standard output.
+  void watch_signals() {
+    std::array<pollfd, 3> sources{pollfd{termination_signals_.get(), POLLIN, 0},
+                                  pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLRDHUP, 0},
+                                  pollfd{interrupt_signal_.get(), POLLIN, 0}};
     while (true) {
       const int ready_count = poll(sources.data(), sources.size(), heap_trim_interval_milliseconds);
       if (ready_count == 0) malloc_trim(0);
       if (ready_count <= 0) continue;
       signalfd_siginfo received{};
-      if (sources[1].revents != 0 || read(signal_descriptor, &received, sizeof(received)) < 0 ||
-          received.ssi_signo == SIGINT) {
+      if (sources[1].revents != 0 || sources[2].revents != 0 ||
+          read(termination_signals_.get(), &received, sizeof(received)) < 0) {
         break;
       }
       is_termination_requested_ = true;
       wake_agent();
     }
+    is_interrupted_ = !config_.agent.has_launcher;
+    Clock& clock = get_system_clock();
+    const Duration deadline = clock.get_time() + interrupt_timeout;
+    while (is_interrupted_ && wake_agent() && clock.get_time() < deadline)
+      clock.sleep_for(std::chrono::milliseconds(10));
+    exit_process(sources[1].revents != 0);
+  }
+
+  [[noreturn]] void exit_process(bool is_input_closed) {
     // This blocks the agent, which would take the next line for a failure of its program and begin a recovery.
     const std::scoped_lock lock(mutex_);
     // Direct children die with this process, but their descendants do not.
@@ -201,10 +230,10 @@ class SystemHost final : public Host {
     remove_etcd_files(config_.agent.directory);
     write_exit_marker(config_.agent);
     // On separate machines, the other nodes may go on using the temporary directories.
-    if (config_.agent.is_local && sources[1].revents != 0)
+    if (config_.agent.is_local && is_input_closed)
       output::remove_listed_directories(get_system_disk(), config_.agent.directory);
     // The end of standard input is no error, and srun would report one for every node.
-    std::_Exit(sources[1].revents != 0 ? 0 : 128 + SIGINT);
+    std::_Exit(is_input_closed ? 0 : 128 + SIGINT);
   }
 
   void deliver_events() {
@@ -215,8 +244,10 @@ class SystemHost final : public Host {
       lock.unlock();
       deliver_event_(event);
       lock.lock();
-      events_.pop_front();
+      if (get_unprinted_index_) unprinted_index_ = get_unprinted_index_();
       has_changed_.notify_all();
+      if (unprinted_index_) return;  // The lines stay pending, so the agent does not count them.
+      events_.pop_front();
       if (events_.empty()) wake_agent();
     }
   }
@@ -224,7 +255,12 @@ class SystemHost final : public Host {
   const ProcessConfig& config_;
   std::function<void(const Event&)> deliver_event_;
   RunDeleter delete_earlier_run_;
+  UnprintedIndexGetter get_unprinted_index_;
+  /// SIGUSR1 acts like SIGTERM, because mpirun forwards it and does not follow it with SIGKILL.
+  Descriptor termination_signals_ = block_signals({SIGTERM, SIGUSR1});
+  Descriptor interrupt_signal_ = block_signals({SIGINT});
   std::future<void> deletion_;
+  std::atomic<bool> is_interrupted_ = false;  ///< By SIGINT, without a launcher.
   std::atomic<bool> is_termination_requested_ = false;
   std::mutex wake_mutex_;
   std::function<void()> wake_;
@@ -234,6 +270,7 @@ class SystemHost final : public Host {
   std::mutex mutex_;
   std::condition_variable has_changed_;
   std::list<Event> events_;  ///< The first one is being delivered.
+  std::optional<std::uint64_t> unprinted_index_;
 };
 
 /// Calls finish_program_files(), which may copy large files. An error replaces `outcome`.
@@ -251,6 +288,14 @@ void wait_for_program_files(const AgentConfig& agent, SystemHost& host, Outcome&
 
 }  // namespace
 
+Descriptor block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -259,13 +304,13 @@ void raise_descriptor_limit() {
 }
 
 void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
-                       const std::function<int(const Outcome&)>& get_exit_status,
-                       const RunDeleter& delete_earlier_run) {
+                       const std::function<int(const Outcome&)>& get_exit_status, const RunDeleter& delete_earlier_run,
+                       const UnprintedIndexGetter& get_unprinted_index) {
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   const bool has_linked_journal = prepare_program_files(config.agent);
-  SystemHost host(config, deliver_event, delete_earlier_run);
+  SystemHost host(config, deliver_event, delete_earlier_run, get_unprinted_index);
   Outcome outcome;
   bool is_refused = false;
   try {

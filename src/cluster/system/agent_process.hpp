@@ -4,19 +4,27 @@
 
 #include "cluster/events.hpp"
 #include "cluster/process_config.hpp"
+#include "platform/descriptor.hpp"
 
 namespace reprise::cluster {
 
 /// Begins Host::delete_earlier_run(), and returns the directories that are left to remove.
 using RunDeleter = std::function<std::vector<Path>(const AgentConfig& agent, const RunHistory& run, bool is_first)>;
 
+/// Returns the index of the first line that the last delivery has left unprinted because SIGINT is pending.
+using UnprintedIndexGetter = std::function<std::optional<std::uint64_t>()>;
+
 /// Runs this process as an agent with real child processes, and exits with the run's status. SIGTERM requests a stop.
-/// SIGINT ends the agent at once, and so does the end of standard input if it has a launcher. `deliver_event` is called
-/// on one background thread and may block. `get_exit_status` is called after the last event. Call this before starting
-/// any thread.
+/// SIGINT ends the agent, and so does the end of standard input if it has a launcher. Without one, the agent first
+/// saves the count of printed lines. `deliver_event` is called on one background thread and may block.
+/// `get_exit_status` is called after the last event. Call this before starting any thread.
 [[noreturn]] void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                                     const std::function<int(const Outcome&)>& get_exit_status,
-                                    const RunDeleter& delete_earlier_run);
+                                    const RunDeleter& delete_earlier_run,
+                                    const UnprintedIndexGetter& get_unprinted_index = {});
+
+/// Blocks the signals in this thread, and returns a non-blocking signalfd for them.
+Descriptor block_signals(std::initializer_list<int> signal_numbers);
 
 /// Raises the soft limit on open files to the hard limit.
 void raise_descriptor_limit();

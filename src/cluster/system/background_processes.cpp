@@ -21,7 +21,7 @@ bool is_written_file(const ProcessDescriptor& descriptor) {
 bool has_sleeper(std::span<const pid_t> pids) {
   return std::ranges::any_of(pids, [&](pid_t pid) {
     const ProcessStatus status = read_process_status(pid);
-    return read_thread_activity(pid).has_timer &&
+    return (read_thread_activity(pid).has_timer || is_in_finite_wait(pid)) &&
            (status.name != "sleep" || std::ranges::count(pids, status.parent) != 0);
   });
 }

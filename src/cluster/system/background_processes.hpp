@@ -18,7 +18,7 @@ class BackgroundProcesses {
   void exempt_open_files(pid_t pid);
   /// Call once in each `scan_interval`, with the `elapsed_time` since the command's end. Returns whether one of `pids`
   /// computes. With `has_results`, a file that is open for writing counts too, and up to `max_wait_time` so does a
-  /// sleep.
+  /// sleep, a wait with a timeout or one for a file lock.
   bool has_unfinished_work(std::span<const pid_t> pids, bool has_results, Duration elapsed_time);
   /// The elapsed time at which unfinished work is killed. It moves with each pause, so a monitor loop is never killed
   /// in the middle of a write.

@@ -421,6 +421,7 @@ ProgramExit CommandSupervisor::wait_for_exit() {
   ProgramExit exit = command_.wait();
   if (is_ended_by_runtime_ || (is_aborted_ && fault_signal_ == 0)) return {0, 0, exit.peak_rss_bytes};
   if (fault_signal_ != 0) return {0, fault_signal_, exit.peak_rss_bytes};
+  if (needs_recovery_) return {0, SIGKILL, exit.peak_rss_bytes};
   if (is_status_unknown_ && !report_.is_final && !has_failure_ && exit.signal_number == 0) {
     // A shell exits with 128 plus the signal that has ended its last command.
     if (const int number = exit.exit_status - 128; number == SIGKILL || is_crash_signal(number))

@@ -50,6 +50,8 @@ class CommandSupervisor {
   // These are thread-safe.
   [[nodiscard]] pid_t get_pid() const { return command_.get_pid(); }
   void set_rank_zero(bool has_rank_zero) { has_rank_zero_ = has_rank_zero; }
+  /// Makes wait_for_exit() report SIGKILL, even if only background processes were left to kill.
+  void require_recovery() { needs_recovery_ = true; }
   void kill_command() const { command_.send_signal(SIGKILL); }
   /// Whether a signal has stopped the command, the program or a process on which that depends.
   [[nodiscard]] bool is_suspended() const;
@@ -97,6 +99,7 @@ class CommandSupervisor {
   ChildProcess command_;
   Descriptor command_handle_;
   std::atomic<bool> has_rank_zero_ = false;
+  std::atomic<bool> needs_recovery_ = false;
 
   std::atomic<pid_t> program_pid_ = 0;
   Descriptor program_handle_;

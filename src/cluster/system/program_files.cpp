@@ -50,7 +50,8 @@ std::vector<std::string> list_direct_paths() {
 files::InputLog::Options create_input_log_options(const AgentConfig& agent, const ProgramConfig& config) {
   const Path node_directory = get_node_directory(agent);
   const Path relative_path = Path(input_log_directory_name) / fmt::format("{:016x}", config.invocation_id);
-  files::InputLog::Options options{node_directory / relative_path, {node_directory / relative_path}};
+  files::InputLog::Options options{
+      node_directory / relative_path, {node_directory / relative_path}, config.invocation_id};
   for (NodeId id = 0; agent.is_local && id < agent.nodes.size(); ++id) {
     if (id != agent.id)
       options.readable_directories.push_back(node_directory.parent_path() / fmt::format("node-{}", id) / relative_path);
@@ -74,7 +75,8 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           create_input_log_options(agent, config),
           config.invocation_id,
           agent.command_hash,
-          !agent.resume_name.empty() || agent.is_changed_program_accepted};
+          config.has_resume_name || agent.is_changed_program_accepted,
+          agent.standard_output_path};
 }
 
 }  // namespace
@@ -95,7 +97,8 @@ std::vector<std::string> ProgramFiles::get_variables() {
   return server_->get_variables(is_installed ? installed_directory : directory.parent_path() / "lib");
 }
 
-void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
+void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message,
+                                 std::function<bool()> has_pending_text) {
   const auto end_program = [program_pid, add_message = std::move(add_message)](ProgramMessage message) {
     add_message(std::move(message));
     kill(-program_pid, SIGKILL);
@@ -115,7 +118,7 @@ void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMe
       return end_program(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
     end_program(ProgramFailure{failure.message});
   };
-  server_->start_serving(program_pid, handle_failure, check_disk);
+  server_->start_serving(program_pid, handle_failure, check_disk, std::move(has_pending_text));
 }
 
 void ProgramFiles::stop_serving() {
@@ -142,6 +145,8 @@ void ProgramFiles::observe_command(const ProgramCommand& command) {
   if (!kept_checkpoints_.empty() && command.acknowledged_position == kept_checkpoints_.front().position)
     server_->release_versions(std::exchange(kept_checkpoints_, {}));
 }
+
+void ProgramFiles::observe_output() { server_->record_printed_output(); }
 
 bool ProgramFiles::observe_message(const ProgramMessage& message) {
   const auto* request = std::get_if<CommitRequest>(&message);

@@ -26,13 +26,17 @@ class ProgramFiles {
 
   /// NAME=VALUE, for the environment of the program.
   std::vector<std::string> get_variables();
-  /// After an error, this calls `add_message` as if the program had sent one, and kills the program.
-  void start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message);
+  /// After an error, this calls `add_message` as if the program had sent one, and kills the program. See
+  /// FileServer::PendingTextCheck.
+  void start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message,
+                     std::function<bool()> has_pending_text);
   /// Call this once the program has ended.
   void stop_serving();
 
   void observe_config(const ProgramConfig& config);
   void observe_command(const ProgramCommand& command);
+  /// Call this before the agent gets text from the program's standard output.
+  void observe_output();
   /// Returns false if the agent must not receive `message`.
   [[nodiscard]] bool observe_message(const ProgramMessage& message);
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -56,8 +57,14 @@ class SystemProgram final : public Program {
  public:
   SystemProgram(std::unique_ptr<CommandSupervisor> command, StreamEnds streams, ProgramSettings settings)
       : settings_(std::move(settings)), streams_(std::move(streams)), command_(std::move(command)) {
-    settings_.files->start_serving(command_->get_pid(),
-                                   [this](ProgramMessage message) { push_event(std::move(message)); });
+    settings_.files->start_serving(
+        command_->get_pid(),
+        [this](ProgramMessage message) {
+          if (std::holds_alternative<LogText>(message) || std::holds_alternative<StorageStatus>(message))
+            command_->require_recovery();
+          push_event(std::move(message));
+        },
+        [this] { return has_pending_text(); });
     for (const Descriptor& stream : streams_) fcntl(stream.get(), F_SETFL, O_NONBLOCK);
     reader_ = std::thread([this] { read_streams(); });
   }
@@ -97,6 +104,7 @@ class SystemProgram final : public Program {
     ProgramEvent event = std::move(events_.front());
     events_.pop_front();
     has_space_.notify_all();
+    has_unconfirmed_text_ = true;
     if (std::holds_alternative<ProgramExit>(event)) return command_->wait_for_exit();
     if (const auto* output = std::get_if<OutputText>(&event)) {
       recent_output_.append_text(output->text, {});
@@ -108,11 +116,22 @@ class SystemProgram final : public Program {
   }
 
   OutputTracker get_recent_output() override { return recent_output_; }
+  void confirm_printed_text() override { has_unconfirmed_text_ = false; }
 
   int get_pid() override { return command_->get_pid(); }
   bool is_suspended() override { return command_->is_suspended(); }
 
  private:
+  /// Checks the stages in the order in which text passes them, so none is missed while it moves.
+  bool has_pending_text() {
+    for (const StreamIndex index : {output_stream, error_stream}) {
+      if (int byte_count = 0; ioctl(streams_[index].get(), FIONREAD, &byte_count) == 0 && byte_count != 0) return true;
+    }
+    if (!is_reader_idle_) return true;
+    const std::scoped_lock lock(mutex_);
+    return !events_.empty() || has_unconfirmed_text_;
+  }
+
   void send_message(const AgentMessage& message) {
     const std::scoped_lock lock(mutex_);
     unsent_bytes_ += encode_line(message);
@@ -133,6 +152,8 @@ class SystemProgram final : public Program {
     };
     log_text(std::get_if<OutputText>(&event));
     log_text(std::get_if<ErrorText>(&event));
+    if (const auto* output = std::get_if<OutputText>(&event); output != nullptr && !output->text.empty())
+      settings_.files->observe_output();
     std::unique_lock lock(mutex_);
     has_space_.wait(lock, [&] { return is_closing_ || events_.size() < max_queued_event_count; });
     if (is_closing_) return;
@@ -238,7 +259,9 @@ class SystemProgram final : public Program {
         if (!unsent_bytes_.empty()) transmit();
         if (!unsent_bytes_.empty()) sources[link_stream].events |= POLLOUT;
       }
+      is_reader_idle_ = !is_output_withheld_;
       if (poll(sources.data(), sources.size(), timeout) < 0) continue;
+      is_reader_idle_ = false;
       for (std::size_t index = 0; index < stream_count; ++index) {
         const bool is_readable = (sources[index].revents & ~POLLOUT) != 0;
         if (is_readable && !read_stream(index, readers)) descriptors[index] = -1;
@@ -271,6 +294,8 @@ class SystemProgram final : public Program {
   bool has_command_ended_ = false;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;
+  std::atomic<bool> is_reader_idle_ = false;        ///< `reader_` has passed all complete lines to `events_`.
+  std::atomic<bool> has_unconfirmed_text_ = false;  ///< See confirm_printed_text().
   Duration output_delay_{0};
   Duration next_output_time_{0};
   Descriptor send_notifier_{eventfd(0, EFD_CLOEXEC)};

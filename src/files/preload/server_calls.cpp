@@ -128,8 +128,10 @@ int exchange_messages(int socket, RequestHeader& request, const char* path, cons
   ReplyHeader header;
   parts = {iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size() - 1}, iovec{}};
   DescriptorMessage control;
-  control.prepare_receiving(message);
-  const long size = TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC));
+  const long size = receive_reply([&] {
+    control.prepare_receiving(message);
+    return syscall(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  });
   if (size < static_cast<long>(sizeof header)) return EIO;
   if ((message.msg_flags & MSG_CTRUNC) != 0) return EMFILE;
   static_cast<ReplyHeader&>(reply) = header;
@@ -270,13 +272,14 @@ void prepare_child_process() {
 }
 
 void report_position_to_children() {
-  static std::array<std::atomic<std::uint64_t>, 2> reported_positions;  // Of the program and of tasks.
+  static std::array<std::atomic<std::uint64_t>, 2> reported_positions;  // Of the program and of tasks, plus 1.
   check_child_process();
   const Caller caller = describe_caller();
   const std::uint64_t position =
       caller.position != max_position ? std::max(caller.position, caller.running_positions.last) : caller.seen_position;
-  if (position != 0 && reported_positions[caller.scope == Scope::task ? 1 : 0].exchange(position) != position)
-    const ServerCall reply(Operation::report_position, {});
+  const bool is_task = caller.scope == Scope::task;
+  if ((position != 0 || is_task) && reported_positions[is_task ? 1 : 0].exchange(position + 1) != position + 1)
+    const ServerCall reply(Operation::report_position, {}, has_children ? 1 : 0);
 }
 
 bool has_started_child() { return has_children || (has_task_children && !is_task_process && is_in_task()); }

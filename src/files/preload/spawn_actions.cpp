@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/kept_snapshots.hpp"
+
 namespace reprise::files {
 
 /// glibc's struct __spawn_action.
@@ -54,7 +56,10 @@ SpawnActions::SpawnActions(const posix_spawn_file_actions_t* actions) : actions_
     if (action.tag == Action::Tag::open) error_ = translate_open(action, resources_[index]);
     if (action.tag == Action::Tag::chdir) error_ = translate_chdir(action, resources_[index]);
     if (action.tag == Action::Tag::fchdir) directory_ = find_source(action.descriptors.source, index);
-    if (action.tag == Action::Tag::dup2) prepare_duplication(find_source(action.descriptors.source, index));
+    if (action.tag != Action::Tag::dup2) continue;
+    const int source = find_source(action.descriptors.source, index);
+    renew_snapshot(source);
+    prepare_duplication(source);
   }
 }
 

@@ -11,6 +11,8 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "files/protocol.hpp"
+
 namespace reprise::files {
 namespace {
 
@@ -74,7 +76,7 @@ bool call_agent(const AgentRequest& request) {
   const int previous_error = errno;
   const int connection = send_agent_request(socket_name.data(), request);
   char byte = 0;
-  const bool has_answer = connection >= 0 && TEMP_FAILURE_RETRY(syscall(SYS_read, connection, &byte, 1)) > 0;
+  const bool has_answer = connection >= 0 && receive_reply([&] { return syscall(SYS_read, connection, &byte, 1); }) > 0;
   if (connection >= 0) syscall(SYS_close, connection);
   errno = previous_error;
   return has_answer;

@@ -1,5 +1,6 @@
 #include "files/server/base_directory.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "files/server/file_backups.hpp"
@@ -57,7 +58,9 @@ void BaseDirectory::select_directory(const std::string& path, const Access& acce
   if (created_path_.empty() || should_keep_directory()) return;
   const std::string published_path = read_published_path();
   const std::optional<Alias> alias = find_alias(published_path);
-  if (!alias) return;
+  // Rank 0 may reach its first output before this node starts, which must not merge their directories either.
+  if (!alias || (view_.role.is_executing && !view_.role.has_rank_zero && repeated_epochs_.list_epochs().empty()))
+    return;
   const auto& [own_path, other_path] = *alias;
   try {
     // Without a checkpoint, all outputs are written again. The processes stay in the directory only if it is renamed.
@@ -120,6 +123,31 @@ void BaseDirectory::require_common_directory() {
   }
   view_.journal.write_note(common_note_name, 1);
   verify_directory();
+}
+
+void BaseDirectory::check_task_file(const std::string& path, int flags, const Access& access) {
+  const bool is_truncation = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC;
+  if (access.caller.scope != Scope::task || access.caller.is_internal || created_path_.empty() ||
+      (!is_truncation && truncation_positions_.empty()) || !view_.journal.read_note(common_note_name))
+    return;
+  const FileState file = view_.resolve_path(path, true, internal_access);
+  if (file.source == FileSource::direct || !is_within(file.path, created_path_)) return;
+  // The note names the node that has last truncated the file.
+  const std::string note_name = view_.get_note_name(fmt::format("truncated-{}", view_.role.epoch), file.path);
+  if (is_truncation) {
+    truncation_positions_[file.path] = access.caller.position;
+    view_.journal.remove_note(note_name);
+    return view_.journal.write_note(note_name, hash_node(view_));
+  }
+  const auto truncation = truncation_positions_.find(file.path);
+  if (truncation == truncation_positions_.end() || truncation->second != access.caller.position ||
+      (flags & O_ACCMODE) == O_WRONLY ||
+      view_.journal.read_note(note_name).value_or(hash_node(view_)) == hash_node(view_))
+    return;
+  throw Error(
+      fmt::format("a task reads back {}, which a task of another node has overwritten. The nodes share that directory "
+                  "because it has outputs; give each task its own file names",
+                  view_.format_path(file.path)));
 }
 
 void BaseDirectory::verify_directory() {

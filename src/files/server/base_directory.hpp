@@ -25,6 +25,9 @@ class BaseDirectory {
   /// This node stages or awaits an output. Throws RestartError if it has kept a directory of its own, or Error if
   /// its tasks have files there.
   void require_common_directory();
+  /// Precedes an open() of `path` with `flags`. Once the nodes' directories are merged, this throws Error if a task is
+  /// about to read back a file that a task of another node has overwritten meanwhile.
+  void check_task_file(const std::string& path, int flags, const Access& access);
   /// Has an effect once in each epoch of a writer that has outputs in the directory.
   void publish_directory();
   /// For the writer, once the run has ended. Removes the real alias if the program has removed or renamed the
@@ -53,6 +56,8 @@ class BaseDirectory {
   std::pair<std::uint64_t, bool> checked_role_;  ///< The epoch and ViewRole::is_executing.
   std::uint64_t published_epoch_ = 0;
   std::uint64_t common_epoch_ = 0;  ///< In which the directory is known to be that of the writer.
+  /// By path: the position of this node's last task that has truncated the file in a merged directory.
+  std::map<std::string, std::uint64_t> truncation_positions_;
 };
 
 }  // namespace reprise::files

@@ -29,8 +29,13 @@ constexpr const char* last_checkpoint_name = "last-checkpoint";
 /// Holds the version at which a path was found left over.
 constexpr const char* left_over_note_kind = "left-over";
 
+constexpr const char* group_suffix = "/.zgroup";
+
 /// A task stages its file elsewhere, or waits, if the disk has less to spare.
 constexpr std::uint64_t reserved_bytes = std::uint64_t{256} << 20;
+
+/// The note exists if `epoch` has begun a checkpoint with this journal.
+std::string get_epoch_note_name(std::uint64_t epoch) { return fmt::format("checkpoint-epoch-{}", epoch); }
 
 std::uint64_t measure_tree(const std::string& path) {
   const FileAttributes attributes = read_attributes(path);
@@ -136,8 +141,39 @@ std::vector<CheckpointKey> CheckpointOutputs::list_checkpoints() {
   return checkpoints;
 }
 
+bool CheckpointOutputs::is_from_other_machine(CheckpointKey checkpoint) try {
+  if (view_.options.writer_notes == nullptr || view_.options.are_outputs_local || checkpoint.epoch == 0 ||
+      checkpoint.position > view_.role.start_position) {
+    return false;
+  }
+  return !view_.journal.is_created() || !view_.journal.read_note(get_epoch_note_name(checkpoint.epoch));
+} catch (const std::runtime_error&) {  // As in add_checkpoint().
+  return false;
+}
+
+bool CheckpointOutputs::is_original_of_takeover(const std::string& path) {
+  return has_checkpoint_of_other_machine_ && is_within(path, view_.options.working_directory) &&
+         !published_outputs_.has_output(path) && !view_.created_outputs.has_output(path);
+}
+
+void CheckpointOutputs::add_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode) {
+  const auto change = view_.changes.find(path);
+  const bool is_ended = change != view_.changes.end() && change->second.source != FileSource::output;
+  if (view_.options.writer_notes == nullptr || is_ended) return;
+  lost_paths_.insert(path);
+  view_.missing_outputs[path] = {.mode = mode, .size = size};
+  // Every store has this member, so a copy or a rename of one stops at it.
+  view_.missing_outputs[path + group_suffix] = {.size = unknown_size};
+}
+
+void CheckpointOutputs::add_empty_entry(CheckpointKey checkpoint, const std::string& path) {
+  view_.journal.write_note(usage_note_name, 1);
+  create_directories(get_entry(checkpoint, path));
+}
+
 void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed) try {
-  if (!view_.journal.is_created()) return;
+  const bool is_foreign = is_resumed && is_from_other_machine(checkpoint);
+  if (!view_.journal.is_created() && (!is_foreign || view_.usages.empty())) return;
   examine_checkpoints();
   const std::uint64_t position = checkpoint.position;
   std::error_code ignored;
@@ -147,12 +183,22 @@ void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed
     duplicate_tree(get_directory({position + 1, checkpoint.epoch}), directory, false);
   if (!is_resumed) {
     begun_position_ = position;
+    view_.journal.write_note(get_epoch_note_name(checkpoint.epoch), 1);
     remove_all(directory, ignored);
     // The claim records which branch the checkpoint continues.
     if (view_.role.is_writer() && view_.journal.get_writer_epoch() != 0) real_files_.check_epoch();
   }
   create_directories(directory, ignored);
   if (is_ahead(checkpoint)) checkpoints_ahead_.insert(checkpoint);
+  if (is_foreign && !is_ahead(checkpoint)) {
+    has_checkpoint_of_other_machine_ = true;
+    // Only the other journal has the versions that were replaced before this epoch's checkpoint.
+    for (const auto& [path, usage] : view_.usages) {
+      if (usage.first_output_version <= position && position < usage.output_version &&
+          usage.output_version <= view_.role.start_position)
+        add_empty_entry(checkpoint, path);
+    }
+  }
   if (is_resumed) return;
   const Path link = directory.parent_path() / last_checkpoint_name;
   write_number(link, std::max(position, read_number(link)));
@@ -215,8 +261,13 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
                                             const Publication& publication) try {
   if (!view_.journal.is_created()) return;
   const std::uint64_t position = publication.position;
-  lost_paths_.erase(path);
+  const bool was_lost = lost_paths_.erase(path) != 0;
+  view_.missing_outputs.erase(path);
+  view_.missing_outputs.erase(path + group_suffix);
   examine_checkpoints();
+  for (const CheckpointKey checkpoint : was_lost ? list_checkpoints() : std::vector<CheckpointKey>()) {
+    if (checkpoint.position <= position && !is_ahead(checkpoint)) add_empty_entry(checkpoint, path);
+  }
   std::error_code ignored;
   if (const Path link = view_.journal.get_output_directory() / first_publication_name;
       !std::exchange(has_published_, true) && !is_symlink(link, ignored)) {
@@ -293,7 +344,7 @@ void CheckpointOutputs::prepare_removal(std::string path) try {
   mark_program_change(path);
   keep_skipped_output(path);
   if (checkpoints_ahead_.empty()) return;
-  const auto is_store = [](const std::string& directory) { return read_attributes(directory + "/.zgroup").exists(); };
+  const auto is_store = [](const std::string& directory) { return read_attributes(directory + group_suffix).exists(); };
   for (const std::string& directory : {get_parent_path(path), get_parent_path(get_parent_path(path))}) {
     if (is_store(directory)) path = directory;
   }
@@ -333,8 +384,9 @@ bool CheckpointOutputs::may_have_outdated_outputs() {
 bool CheckpointOutputs::may_race_with_program() {
   const auto [position, epoch] = get_start();
   // See add_checkpoint() for the next position.
-  if (!view_.journal.is_created() || (read_directory(get_directory({position, epoch})).empty() &&
-                                      read_directory(get_directory({position + 1, epoch})).empty())) {
+  if (!view_.journal.is_created() ||
+      (!is_from_other_machine(get_start()) && read_directory(get_directory({position, epoch})).empty() &&
+       read_directory(get_directory({position + 1, epoch})).empty())) {
     return false;
   }
   view_.journal.read_new_entries({});
@@ -345,6 +397,7 @@ bool CheckpointOutputs::may_race_with_program() {
 
 std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   lost_paths_.clear();
+  view_.missing_outputs.clear();
   std::vector<OutputChange> outputs;
   if (!may_have_outdated_outputs()) return outputs;
   view_.journal.read_new_entries({});
@@ -366,6 +419,16 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
     }
   }
   return outputs;
+}
+
+void CheckpointOutputs::add_forgotten_outputs() {
+  if (!is_from_other_machine(get_start())) return;
+  for (const auto& [path, change] : view_.changes) {
+    if (change.source == FileSource::output && change.first_path == path &&
+        change.version <= view_.role.start_position && !view_.usages[path].has_predicated_output &&
+        !read_attributes(path).exists())
+      add_missing_output(path, unknown_size, 0);
+  }
 }
 
 void CheckpointOutputs::add_content_to_journal(FileState file) {

@@ -20,6 +20,13 @@ class CheckpointOutputs {
 
   /// `checkpoint` begins, or with `is_resumed`, an earlier epoch has saved it.
   void add_checkpoint(CheckpointKey checkpoint, bool is_resumed);
+  /// Whether the resumed `checkpoint` precedes this epoch's, and a rank 0 with another journal has begun it.
+  /// add_checkpoint() then needs the declared outputs in the view.
+  bool is_from_other_machine(CheckpointKey checkpoint);
+  /// Whether this epoch keeps such a checkpoint, and the real `path` precedes the run.
+  bool is_original_of_takeover(const std::string& path);
+  /// The copies of the output `path` are released, and only the machine of a former rank 0 has it.
+  void add_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode);
   /// See FileServer::release_versions().
   void release_checkpoints(std::span<const CheckpointKey> kept_checkpoints);
   /// The file or store at `staging_path` is about to get `path`.
@@ -31,11 +38,15 @@ class CheckpointOutputs {
 
   /// Whether list_outdated_outputs() may find any, and so needs the declared outputs in the view.
   bool may_have_outdated_outputs();
-  /// Whether restore_output() may replace a file that the program can use without waiting, since the journal has it.
+  /// Whether restore_output() or a delivery may replace a file that the program can use without waiting, since the
+  /// journal has it.
   bool may_race_with_program();
   /// The outputs of the epoch's checkpoint whose real files are other versions, with the positions of their launches.
   /// Those that another branch has replaced have the location of their content.
   std::vector<OutputChange> list_outdated_outputs();
+  /// For a machine to which the outputs were not delivered. If the epoch returns to an older checkpoint, the catalog
+  /// may have forgotten some of its outputs. Adds each absent one as missing, until it is published.
+  void add_forgotten_outputs();
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
   bool restore_output(const std::string& path);
   /// Throws Error if a call of open(2) with `flags` would read or continue the content of another version.
@@ -63,6 +74,8 @@ class CheckpointOutputs {
   void keep_skipped_output(const std::string& path);
   /// The journal may have only the attributes of the restored `file`.
   void add_content_to_journal(FileState file);
+  /// This machine does not have the version of `path` that `checkpoint` needs, unless it has an entry already.
+  void add_empty_entry(CheckpointKey checkpoint, const std::string& path);
   bool is_published_by_run(const std::string& path);
   /// Adds the real `path` to the checkpoints that `is_concerned` selects, unless it equals `replacement`.
   void keep_output(const std::string& path, const std::string& replacement,
@@ -81,6 +94,7 @@ class CheckpointOutputs {
   std::int64_t examination_time_ = 0;
   std::set<std::string> lost_paths_;
   bool has_published_ = false;
+  bool has_checkpoint_of_other_machine_ = false;
 };
 
 }  // namespace reprise::files

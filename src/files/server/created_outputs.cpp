@@ -41,7 +41,8 @@ const CreatedOutputs::Record* CreatedOutputs::find_record(const std::string& pat
   if (records == records_.end() || !read_attributes(path).exists()) return nullptr;
   const std::int64_t time = read_modification_time(path);
   for (const Record& record : records->second) {
-    if (record.modification_time == time || record.modification_time == any_modification_time) return &record;
+    if (matches_time(time, record.modification_time) || record.modification_time == any_modification_time)
+      return &record;
   }
   return nullptr;
 }
@@ -76,6 +77,11 @@ void CreatedOutputs::add_program_file(const std::string& path) {
   if (records == records_.end() || records->second[0].modification_time == any_modification_time) return;
   const Record record{records->first, any_modification_time, records->second[0].origin};
   append_records({record, record});
+}
+
+bool CreatedOutputs::has_program_file(const std::string& path) {
+  const Record* record = find_record(path);
+  return record != nullptr && record->modification_time == any_modification_time;
 }
 
 bool CreatedOutputs::is_of_other_branch(const std::string& path) {

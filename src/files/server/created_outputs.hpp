@@ -20,6 +20,8 @@ class CreatedOutputs {
   void add_program_file(const std::string& path);
   /// Whether the real file `path` is a listed output.
   bool has_output(const std::string& path) { return find_record(path) != nullptr; }
+  /// Whether add_program_file() has followed the last listed output at `path`.
+  bool has_program_file(const std::string& path);
   /// Whether an earlier epoch has created the real file `path` outside the history of this epoch's checkpoint.
   bool is_of_other_branch(const std::string& path);
 

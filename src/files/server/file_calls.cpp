@@ -11,6 +11,7 @@
 
 #include "files/process_status.hpp"
 #include "files/server/elf_files.hpp"
+#include "files/server/later_outputs.hpp"
 
 namespace reprise::files {
 namespace {
@@ -98,6 +99,24 @@ void wait_for_outputs_below(FileView& view, const FileState& directory, const Ac
   }
 }
 
+/// Creates the real directories up to `path` that the view has for an output, as its task would. Returns whether `path`
+/// is a real directory afterwards.
+bool create_output_directory(FileView& view, RealFiles& real_files, const std::string& path, pid_t pid) {
+  if (path.empty()) return true;
+  if (const FileAttributes real = read_attributes(path); real.exists()) return real.is_directory();
+  const auto change = view.changes.find(path);
+  if (change == view.changes.end() || change->second.source != FileSource::program ||
+      !view.usages[path].holds_outputs || has_link_above(path) ||
+      !create_output_directory(view, real_files, get_parent_path(path), pid)) {
+    return false;
+  }
+  real_files.check_epoch();
+  note_output_directories(view, path);
+  if (mkdir(path.c_str(), ACCESSPERMS) != 0) return errno == EEXIST;
+  apply_umask(path, ACCESSPERMS, pid);
+  return true;
+}
+
 /// The program learns the attributes of `file`. If it is an output, a repeat on another machine needs them too.
 void record_output_attributes(FileView& view, const FileState& file, const Access& access) {
   if (file.source == FileSource::output && view.role.is_writer() && !is_task(access))
@@ -157,6 +176,13 @@ FileState FileCalls::find_existing_file(const std::string& path, bool should_fol
   return file;
 }
 
+Descriptor FileCalls::open_directory(const FileState& directory, int flags, const Access& access) {
+  // The inode would change from that of a proxy once a task has created the real directory.
+  if (view_.role.is_writer() && access.caller.scope == Scope::program)
+    create_output_directory(view_, editor_.get_real_files(), directory.path, access.pid);
+  return open_path(locate_directory(directory), flags);
+}
+
 std::string FileCalls::locate_directory(const FileState& directory) {
   if (view_.role.is_writer() && is_real_directory(directory.path)) return directory.path;
   return editor_.get_directory_attributes().get_proxy(directory);
@@ -190,7 +216,9 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
     return reply_directly(file);
   }
   editor_.forget_absence(file.path);
-  view_.records.record_task_change(file.first_path);
+  // The removal or the replacement of a directory fails unless it is empty.
+  if (std::error_code ignored; !file.is_directory() || fs::is_empty(file.path, ignored))
+    view_.records.record_task_change(file);
   const bool has_later_change = view_.states_for_tasks.contains(file.path) && !file.exists() &&
                                 change != view_.changes.end() && change->second.kind != FileKind::absent;
   if (is_removal) {
@@ -251,15 +279,6 @@ std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, cons
 } catch (const std::system_error& error) {
   if (error.code().value() != ENOENT) throw;
   return std::nullopt;  // A directory of the path is gone.
-}
-
-bool FileCalls::has_moved(std::uint64_t token) const {
-  const auto entry = snapshot_paths_.find(token >> 32U);
-  for (std::string path = entry != snapshot_paths_.end() ? entry->second : ""; !path.empty();
-       path = get_parent_path(path)) {
-    if (moved_paths_.contains(path)) return true;
-  }
-  return false;
 }
 
 std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const Access& access) {
@@ -334,8 +353,8 @@ FileReply FileCalls::renew_snapshot(const std::string& descriptor_path, std::uin
                                     const Access& access) {
   if (is_input_token(token)) return renew_input(descriptor_path, token, access);
   const std::optional<FileState> found_file = find_snapshot_file(token, access);
-  if (!found_file && has_moved(token) && !view_.role.are_launches_synchronous) {
-    throw LaunchConflictError(fmt::format("tasks keep {} open, which the program has renamed",
+  if (!found_file && snapshot_paths_.contains(token >> 32U) && !view_.role.are_launches_synchronous) {
+    throw LaunchConflictError(fmt::format("tasks keep {} open, which the program has renamed or removed",
                                           view_.format_path(snapshot_paths_.at(token >> 32U))));
   }
   if (!found_file) return {};
@@ -411,7 +430,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (file.exists() && is_exclusive) throw_errno(EEXIST);
   if (file.is_directory() || path.ends_with('/')) {
     if (is_writing || (flags & O_CREAT) != 0) throw_errno(EISDIR);
-    return {.descriptor = open_path(locate_directory(file), flags)};
+    return {.descriptor = open_directory(file, flags, access)};
   }
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
   if (file.kind == FileKind::fifo) {
@@ -726,6 +745,10 @@ bool FileCalls::is_open_for_writing(const OpenFile& file) const {
 FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
   const FileState file = resolve_path(path, should_follow(flags), access);
   view_.record_lookup(file, access);
+  if (file.size == unknown_size) {
+    throw Error(fmt::format("code outside tasks looks up the output {}, which only the machine of a former rank 0 has",
+                            view_.format_path(file.path)));
+  }
   record_output_attributes(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   if (file.kind == FileKind::fifo) return reply_with_fifo(file);
@@ -734,7 +757,7 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     wait_for_outputs_below(view_, file, access);
     editor_.get_directory_attributes().prepare_mode_change(file);
   }
-  if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
+  if (file.is_directory()) return {.descriptor = open_directory(file, O_PATH, access)};
   if (is_changing && file.source == FileSource::program && file.kind == FileKind::regular &&
       view_.oldest_task_position < access.caller.position) {
     editor_.get_content_history().keep_range(file.location, access.caller.position, 0, 0);
@@ -911,8 +934,11 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if (!is_direct(source) && !source.is_directory() && (old_path.ends_with('/') || new_path.ends_with('/')))
     throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
+    if (source.is_directory()) view_.records.record_task_change(source);
     prepare_direct_change(source, true);
-    prepare_direct_change(destination);
+    // `mv FILE DIRECTORY` tries this first, and it fails.
+    if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);
+    if (staged_mode_paths_.contains(Path(source.path).lexically_normal())) add_staged_mode(destination.path);
     return reply_directly(source, destination);
   }
   if (is_direct(source) || !are_on_same_mount(source.path, destination.path)) throw_errno(EXDEV);
@@ -929,8 +955,6 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   check_directory_is_writable(destination);
   resolve_tree(view_, editor_, source, access);
   editor_.move_entry(source, destination, access);
-  if (!snapshot_paths_.empty() && (source.is_directory() || source.source == FileSource::program))
-    moved_paths_.insert(source.path);
   if (source.is_directory()) view_.move_private_bytecode_caches(source.path, destination.path);
   return {};
 }

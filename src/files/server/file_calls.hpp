@@ -79,6 +79,7 @@ class FileCalls {
   FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   std::string locate_directory(const FileState& directory);
+  Descriptor open_directory(const FileState& directory, int flags, const Access& access);
   void check_directory_is_writable(const FileState& file);
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);
@@ -106,8 +107,6 @@ class FileCalls {
   FileReply open_for_task(const FileState& file, int flags, const Access& access);
   /// Returns the file of `token`, or nothing if the task of `access` sees another one at that path.
   std::optional<FileState> find_snapshot_file(std::uint64_t token, const Access& access);
-  /// Whether the program has renamed the path of the snapshot `token`, or a directory in it.
-  [[nodiscard]] bool has_moved(std::uint64_t token) const;
   /// Returns the original or output with the input token `token`, or nothing if the task of `access` sees it at no
   /// known path.
   std::optional<FileState> find_task_input(std::uint64_t token, const Access& access);
@@ -126,7 +125,6 @@ class FileCalls {
   TaskInputs task_inputs_{counters_};
   ProgramFifos fifos_{view_};
   std::map<std::uint32_t, std::string> snapshot_paths_;  ///< By the upper half of their tokens.
-  std::set<std::string> moved_paths_;
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.

@@ -20,6 +20,8 @@ namespace reprise::files {
 namespace {
 
 constexpr int maintenance_interval_milliseconds = 1000;
+/// Another process of the program may print without a pause.
+constexpr std::uint64_t printed_text_timeout_milliseconds = 30000;
 constexpr int fifo_interval_milliseconds = 50;
 constexpr const char* directory_conflict_message =
     "a task changes the working directory, as the program has since the launch of that task";
@@ -133,6 +135,7 @@ void FileServer::stop_serving() {
     editor_.install_remaining_copies();
     editor_.record_final_contents();
     editor_.get_output_history().save_final_changes();
+    view_.check_missing_stores();
   } catch (const std::exception& error) {
     handle_failure_({error.what()});
   } catch (const RetryRequest&) {  // A later epoch writes the files.
@@ -171,7 +174,9 @@ void FileServer::set_role(ViewRole role) {
   eventfd_write(notifier_.get(), 1);
 }
 
-void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk) {
+void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk,
+                               PendingTextCheck has_pending_text) {
+  has_pending_text_ = std::move(has_pending_text);
   check_disk_ = std::move(check_disk);
   program_pid_ = program_pid;
   handle_failure_ = std::move(handle_failure);
@@ -187,6 +192,12 @@ bool FileServer::sync_journal() try {
 } catch (const Error& error) {
   handle_failure_({error.what()});
   return false;
+}
+
+void FileServer::record_printed_output() {
+  if (!view_.records.has_unlogged_absences()) return;
+  const std::scoped_lock lock(view_mutex_);
+  view_.records.record_printed_output();
 }
 
 void FileServer::release_versions(std::vector<CheckpointKey> kept_checkpoints) {
@@ -288,6 +299,7 @@ void FileServer::serve_connection(const Descriptor& connection) {
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
   if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
+  counters_->has_polled_paths = view_.records.has_polled_paths();
   if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
 }
@@ -368,6 +380,14 @@ void FileServer::update_position(Caller& caller) {
   editor_.release_task_states(caller.oldest_task_position);
   contexts_.release_contexts(caller.oldest_task_position);
   counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
+}
+
+void FileServer::record_task_message(const Request& request) {
+  const Caller& caller = request.caller;
+  task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
+  child_message_positions_.erase(child_message_positions_.begin(),
+                                 child_message_positions_.lower_bound(caller.oldest_task_position));
+  if (request.flags != 0 && !caller.is_internal) child_message_positions_.insert(caller.position);
 }
 
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
@@ -452,8 +472,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::enter_task_directory:
       return enter_task_directory(request);
     case Operation::report_position:
-      if (caller.scope == Scope::task && request.pid == view_.issuing_pid)
-        task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
+      if (caller.scope == Scope::task && request.pid == view_.issuing_pid) record_task_message(request);
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
@@ -497,8 +516,18 @@ FileReply FileServer::handle_request(Request request) {
       view_.records.wait_for_hashing();
       return {};
     default:
+      if (is_ahead_of_printed_text(request)) return {.outcome = Outcome::retry};
       return handle_view_request(request, access);
   }
+}
+
+bool FileServer::is_ahead_of_printed_text(const Request& request) {
+  const std::string& path = view_.options.standard_output_path;
+  std::error_code error;
+  return request.operation <= Operation::look_up && request.caller.scope == Scope::program && !path.empty() &&
+         view_.role.is_writer() && request.waited_milliseconds < printed_text_timeout_milliseconds &&
+         request.paths[0].ends_with(std::string_view(path).substr(path.rfind('/') + 1)) &&
+         std::filesystem::equivalent(get_absolute_path(request, 0), path, error) && has_pending_text_();
 }
 
 FileReply FileServer::handle_view_request(const Request& request, const Access& access) try {
@@ -656,7 +685,9 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
                                                std::uint64_t last_position) {
   const bool is_read = request.operation == Operation::open && (request.flags & (O_WRONLY | O_CREAT | O_TRUNC)) == 0;
   const bool is_listing = request.operation == Operation::list_directory;
-  if (!is_read && !is_listing && request.operation != Operation::look_up) return 0;
+  constexpr std::array lookups{Operation::look_up, Operation::locate, Operation::canonicalize};
+  if (!is_read && !is_listing && std::ranges::count(lookups, request.operation) == 0) return 0;
+  const bool is_program_child = request.caller.scope == Scope::program && request.pid != view_.issuing_pid;
   std::vector<FileState> files;
   const FileState file = view_.resolve_path(path, true, access, &files);
   files.push_back(file);
@@ -667,9 +698,9 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
     }
   };
   for (const FileState& entry : files) {
-    // The thread must wait for an output anyway.
+    // A thread must wait for an output anyway. A child would wait for one that follows the task which it serves.
     if (const auto states = view_.states_for_tasks.find(entry.path);
-        states != view_.states_for_tasks.end() && entry.source != FileSource::output)
+        states != view_.states_for_tasks.end() && (entry.source != FileSource::output || is_program_child))
       add_states(states->second);
   }
   if (is_listing) {
@@ -714,6 +745,11 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
     // Each of those tasks may be waiting for a thread of its own, so this one cannot wait for their end.
     is_conflict = find_position(internal_access, last_position) > first_position ||
                   find_position(access, last_position) > first_position;
+  } else if (const auto sender = child_message_positions_.lower_bound(view_.oldest_task_position);
+             caller.scope == Scope::program && request.pid != view_.issuing_pid &&
+             sender != child_message_positions_.end()) {
+    // A child of the program may serve the unfinished task `sender`. It has a directory and variables of its own.
+    is_conflict = find_change_position(request, path, internal_access, max_position) > *sender;
   } else if (caller.seen_position != 0 && caller.has_unfinished_tasks() && request.have_tasks_finished != true) {
     position = find_position(internal_access, max_position);
     is_conflict = position != 0 && request.have_tasks_finished == false;
@@ -740,11 +776,15 @@ FileReply FileServer::handle_output_request(const Request& request) {
       view_.output_requests.report_service(request.pid, request.flags != 0);
       return {};
     case Operation::report_checkpoint:
+      view_.check_missing_stores();
+      if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
+        outputs_.add_declared_outputs();
       checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : view_.role.epoch},
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
-      outputs_.keep_store_of_tasks(request.paths[0], request.value);
+      outputs_.keep_store_of_tasks(request.paths[0], request.value,
+                                   checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
       outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
       outputs_.set_launch_time(request.paths[1], request.value);
       if (view_.options.writer_notes != nullptr)
@@ -758,8 +798,17 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::list_outdated_outputs:
       if (checkpoint_outputs_.may_have_outdated_outputs()) outputs_.add_declared_outputs();
       return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};
+    case Operation::report_missing_output:
+      checkpoint_outputs_.add_missing_output(request.paths[0], request.size, request.value);
+      return {};
+    case Operation::report_forgotten_outputs:
+      checkpoint_outputs_.add_forgotten_outputs();
+      return {};
     case Operation::restore_output:
       return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
+    case Operation::report_release:
+      view_.records.record_release(request.value);
+      return {};
     case Operation::has_all_inputs:
       return {.value = view_.records.has_all_inputs() ? 1U : 0U};
     case Operation::get_agent_directory:
@@ -786,6 +835,11 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::report_delivered_output:
       view_.output_requests.finish_request();
       return {};
+    case Operation::finish_output_service: {
+      const std::optional<std::string> path = find_final_outputs(view_);
+      view_.output_requests.finish_service(path);
+      return {.text = path.value_or(""), .value = path ? 1U : 0U};
+    }
     default:
       throw_errno(ENOSYS);
   }
@@ -804,6 +858,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   switch (request.operation) {
     case Operation::open:
       checkpoint_outputs_.check_open(path, flags, access);
+      base_directory_.check_task_file(path, flags, access);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
       return calls_.look_up_file(path, flags, false, access);

@@ -32,6 +32,8 @@ class FileServer {
   using FailureHandler = std::function<void(const Failure& failure)>;
   /// Called before the program sees EIO or EROFS from a real file. Must end the program if the node's disk has failed.
   using DiskCheck = std::function<void()>;
+  /// Returns whether text that the program has printed is still on its way to ViewOptions::standard_output_path.
+  using PendingTextCheck = std::function<bool()>;
 
   explicit FileServer(ViewOptions options);
   ~FileServer() { stop_serving(); }
@@ -40,7 +42,8 @@ class FileServer {
   [[nodiscard]] std::vector<std::string> get_variables(const Path& library_directory);
   /// Call this for each configuration of the program.
   void set_role(ViewRole role);
-  void start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk);
+  void start_serving(pid_t program_pid, FailureHandler handle_failure, DiskCheck check_disk,
+                     PendingTextCheck has_pending_text);
   /// The program must have ended.
   void stop_serving();
   /// The role in which the program has ended. Call this after stop_serving().
@@ -52,6 +55,8 @@ class FileServer {
   /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
   /// happen.
   [[nodiscard]] bool sync_journal();
+  /// Must precede the printing of text that the program has written to standard output.
+  void record_printed_output();
   /// `kept_checkpoints` are the acknowledged checkpoint, and then the earlier kept ones.
   void release_versions(std::vector<CheckpointKey> kept_checkpoints);
 
@@ -68,8 +73,12 @@ class FileServer {
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   void perform_maintenance();
   void apply_next_role();
+  /// The task of `request` writes to a pipe or a socket.
+  void record_task_message(const Request& request);
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
+  /// Whether `request` would see the file of the run's standard output without the last printed lines.
+  bool is_ahead_of_printed_text(const Request& request);
   FileReply handle_path_request(const Request& request, const Access& access);
   /// As handle_path_request(), with the declared outputs in their common directory.
   FileReply handle_view_request(const Request& request, const Access& access);
@@ -120,6 +129,7 @@ class FileServer {
   pid_t program_pid_ = 0;
   FailureHandler handle_failure_;
   DiskCheck check_disk_;
+  PendingTextCheck has_pending_text_;
 
   // A request may block on a disk for long, so the agent's other threads use only these.
   std::mutex command_mutex_;
@@ -144,7 +154,8 @@ class FileServer {
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
   std::string last_used_path_;
-  std::uint64_t task_message_position_ = 0;  ///< Of the latest task that has written to a pipe or a socket.
+  std::uint64_t task_message_position_ = 0;          ///< Of the latest task that has written to a pipe or a socket.
+  std::set<std::uint64_t> child_message_positions_;  ///< Of such tasks, once the program has a child.
   std::chrono::steady_clock::time_point next_prefix_update_time_;
   std::jthread thread_;
 };

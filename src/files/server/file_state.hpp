@@ -68,6 +68,15 @@ struct FileState : FileAttributes {
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };
 
+/// Some archives and file systems round a time down to an even count of seconds.
+inline constexpr std::int64_t coarse_time_error = 2 * nanoseconds_per_second;
+
+/// Whether the modification time `copied_time` is `time`, or the result of such a rounding.
+inline bool matches_time(std::int64_t copied_time, std::int64_t time) {
+  return copied_time == time ||
+         (copied_time % nanoseconds_per_second == 0 && copied_time < time && time < copied_time + coarse_time_error);
+}
+
 inline std::int64_t get_file_time() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }

@@ -19,15 +19,15 @@ constexpr std::uint64_t min_free_bytes = std::uint64_t{1} << 20;
 constexpr std::size_t max_placeholder_count = 8;
 constexpr const char* holder_note_kind = "holder";
 
-std::uint64_t hash_node(const FileView& view) {
-  return XXH3_64bits(view.options.backup_directory.data(), view.options.backup_directory.size());
-}
-
 [[noreturn]] void throw_creation_error(const std::string& location, int error) {
   throw_disk_error(error, fmt::format("cannot create {}: {}", location, std::strerror(error)));
 }
 
 }  // namespace
+
+std::uint64_t hash_node(const FileView& view) {
+  return XXH3_64bits(view.options.backup_directory.data(), view.options.backup_directory.size());
+}
 
 void PrivateFiles::remove_files() {
   std::error_code error;

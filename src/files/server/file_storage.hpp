@@ -9,6 +9,9 @@
 
 namespace reprise::files {
 
+/// Identifies the node of `view` within its run.
+std::uint64_t hash_node(const FileView& view);
+
 /// The directory that holds a process's own copies. Its functions throw Error if that disk fails.
 class PrivateFiles {
  public:

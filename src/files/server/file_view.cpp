@@ -23,6 +23,7 @@ constexpr int max_symlink_count = 40;
 constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
 constexpr const char* store_note_kind = "store";
 constexpr const char* task_read_note_kind = "read";
+constexpr const char* task_directory_note_kind = "task-directory";
 /// The token of the journal of the writer, once that has used an output.
 constexpr const char* token_note_name = "journal-token";
 /// A thread or a process cannot make the runtime publish an output. After this time, it asks for synchronous outputs.
@@ -61,6 +62,11 @@ nlohmann::json encode_attributes(const FileAttributes& file) {
 }
 FileAttributes decode_attributes(const nlohmann::json& note) {
   return {note.at(0), note.at(1), note.at(2), note.at(3)};
+}
+
+[[noreturn]] void throw_missing_store(const std::string& name) {
+  throw Error(
+      fmt::format("code outside tasks uses the files of {}, which only the machine of a former rank 0 has", name));
 }
 
 /// A checkpoint does not imply that the other nodes' child processes and other threads have made the same call.
@@ -257,6 +263,8 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
       // The writer has known it as its own change, and has therefore removed it without an entry in the journal.
       file = {{FileKind::directory, get_default_mode(FileKind::directory)}, file.path, FileSource::program};
     } else if (change == changes.end()) {
+      if (access.caller.scope == Scope::program && is_missing_output(directory) && !file.exists())
+        throw_missing_store(format_path(directory.path));
       publish_store_members(directory, access);
       if (directory.is_remote && !file.is_kept) resolve_store_member(directory, file, access);
     } else if (file.source == FileSource::output && access.caller.scope == Scope::program) {
@@ -305,6 +313,7 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
     }
     if (is_parent_complete) return;
     if (needs_writer) return resolve_output_for_program(file, access);
+    if (access.caller.scope == Scope::runtime && is_missing_output(file)) return resolve_missing_output(file);
     require_synchronous_outputs(file, access);
     require_delivery(file, access);
     if (resolve_real_file(file, access)) return require_local_output(file, access);
@@ -319,6 +328,12 @@ void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, cons
   if (file.location.empty() && kept.end_position == max_position &&
       (role.is_writer() || access.caller.scope != Scope::program || file.source == FileSource::original)) {
     file.location = file.first_path;
+  }
+  // An epoch without synchronous outputs has kept only the attributes, and has ended before the next publication.
+  if (file.location.empty() && is_task_using_output(file, access) && role.are_outputs_synchronous &&
+      file.kind == FileKind::regular && kept.epoch < role.epoch) {
+    if (const FileAttributes real = read_attributes(file.first_path); real == kept && real.inode == kept.inode)
+      file.location = file.first_path;
   }
   // The user may have put a renamed output back after OutputHistory::expire_removed_outputs().
   if (file.location.empty() && file.path != file.first_path && file.source == FileSource::output &&
@@ -337,6 +352,15 @@ bool FileView::is_created_later(const FileState& file) {
          created_outputs.is_of_other_branch(path) || is_later_local_output(*this, path);
 }
 
+bool FileView::adopt_task_directory(FileState& file, const FileAttributes& attributes, const Access& access) {
+  if (access.caller.scope != Scope::task || !attributes.is_directory() || file.source != FileSource::original ||
+      changes.contains(file.path) || !journal.read_note(get_note_name(task_directory_note_kind, file.path)))
+    return false;
+  changes[file.path] = {FileSource::task};
+  file = {attributes, file.path, FileSource::task, file.path};
+  return true;
+}
+
 bool FileView::resolve_real_file(FileState& file, const Access& access) {
   const std::string& path = file.first_path;
   FileAttributes attributes = read_attributes(path);
@@ -350,6 +374,7 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
     if (journal.read_new_entries(path)) return false;
     // Only a failed epoch or another branch leaves the files of later launches.
     if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && is_created_later(file)) {
+      if (adopt_task_directory(file, attributes, access)) return true;
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -389,11 +414,15 @@ void FileView::require_synchronous_outputs(const FileState& file, const Access& 
     throw OutputConflictError(fmt::format("a task uses the output file {}", format_path(file.path)));
 }
 
+bool FileView::has_separate_directory(std::uint64_t version) const {
+  // The writer claims the journal at the launch of an output.
+  const std::uint64_t min_epoch = version > role.start_position ? role.epoch : 1;
+  return options.writer_notes != nullptr && !role.has_rank_zero && journal.get_writer_epoch() < min_epoch;
+}
+
 void FileView::require_local_output(const FileState& file, const Access& access) {
   if (!is_task_using_output(file, access) || options.writer_notes == nullptr) return;
-  // The writer claims the journal at the launch of an output.
-  const std::uint64_t min_epoch = file.version > role.start_position ? role.epoch : 1;
-  const bool has_other_directory = !role.has_rank_zero && journal.get_writer_epoch() < min_epoch;
+  const bool has_other_directory = has_separate_directory(file.version);
   bool is_left_over = has_other_directory && is_within(file.first_path, options.working_directory);
   if (options.are_outputs_local) {
     const bool is_declared = changes.contains(file.path);
@@ -433,7 +462,23 @@ void FileView::require_delivery(const FileState& file, const Access& access) {
       access.caller.scope != Scope::runtime && changes.contains(file.path) && file.path == file.first_path) {
     records.record_output_use();
     output_requests.require_delivery(file);
+    if (output_requests.has_missed_delivery(file)) require_final_output(*this, file);
   }
+}
+
+bool FileView::is_missing_output(const FileState& file) const {
+  return role.is_writer() && file.source == FileSource::output && missing_outputs.contains(file.first_path);
+}
+
+void FileView::resolve_missing_output(FileState& file) const {
+  const FileAttributes& attributes = missing_outputs.at(file.first_path);
+  if (!file.exists()) file.kind = FileKind::regular;  // It is the member of a store.
+  file.size = attributes.size;
+  file.mode = attributes.mode != 0 ? attributes.mode : get_default_mode(file.kind);
+}
+
+void FileView::check_missing_stores() const {
+  if (!listed_missing_stores.empty()) throw_missing_store(format_path(*listed_missing_stores.begin()));
 }
 
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
@@ -448,6 +493,7 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
     return;
   }
   require_publication(file, access);
+  if (is_missing_output(file)) return resolve_missing_output(file);
   require_delivery(file, access);
   // The journal is about to record the outputs inside a store too.
   for (const auto& [path, change] : get_descendants(changes, file.path)) {
@@ -456,6 +502,9 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
   }
   resolve_version(file, false, internal_access);
   keep_tree(file, {});
+  // Its task was skipped. A repeat of that launch must not take a later file for the original.
+  if (!file.exists() && changes.contains(file.path) && journal.find_version(file.first_path, 0) == nullptr)
+    journal.add_version({{}, file.first_path, 0, 0, 0});
   file.is_complete = file.is_directory();
 }
 
@@ -584,6 +633,10 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     }
   };
   add_names(changes);
+  if (is_missing_output(directory)) {
+    add_names(missing_outputs);
+    if (access.caller.scope == Scope::program) listed_missing_stores.insert(directory.path);
+  }
   const bool is_task = access.caller.scope == Scope::task;
   if (is_task) add_names(states_for_tasks);
   if (is_task && !std::exchange(usages[directory.path].is_listed_by_task, true)) {
@@ -634,13 +687,22 @@ bool FileView::is_published_for_reader(const std::string& path, const Access& ac
 }
 
 FileKind FileView::find_output_kind(const std::string& path, const Access& access) const {
-  const bool is_task = access.caller.scope == Scope::task;
-  if (is_task && (role.are_outputs_synchronous || access.caller.is_internal)) return FileKind::absent;
-  if (const TaskState* state = find_task_state(path, access))
-    return state->file.source == FileSource::output ? state->file.kind : FileKind::absent;
+  const TaskState* state = find_task_state(path, access);
   const auto change = changes.find(path);
-  return change != changes.end() && change->second.source == FileSource::output ? change->second.kind
-                                                                                : FileKind::absent;
+  if (state == nullptr && change == changes.end()) return FileKind::absent;
+  const auto [source, kind, version] =
+      state != nullptr ? std::tuple(state->file.source, state->file.kind, state->file.version)
+                       : std::tuple(change->second.source, change->second.kind, change->second.version);
+  if (source != FileSource::output) return FileKind::absent;
+  if (access.caller.scope != Scope::task) return kind;
+  if (access.caller.is_internal) return FileKind::absent;
+  // A look-up would stop the run on a machine that lacks the file, although the task may want only other entries.
+  if (role.are_outputs_synchronous)
+    return !options.are_outputs_local && has_separate_directory(version) ? kind : FileKind::absent;
+  if (options.are_outputs_local && options.writer_notes != nullptr) return kind;
+  // Only the real file shows whether a task was skipped.
+  const auto usage = usages.find(path);
+  return usage != usages.end() && usage->second.has_predicated_output ? FileKind::absent : kind;
 }
 
 void FileView::add_task_inputs(const std::string& directory) {
@@ -687,9 +749,10 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
     if (original_names.contains(name) || changes.contains(directory.path + '/' + name) ||
         role.is_changed_input_accepted)
       continue;
-    throw ChangedInputError(fmt::format(
-        "the run has listed {}, which is missing now. Restore it, or pass --resume --accept-changed-program",
-        format_path(directory.path + '/' + name)));
+    throw ChangedInputError(
+        fmt::format("the run has listed {}, which is missing now. Restore it, or pass --accept-changed-program with "
+                    "--resume or the same --resume-from",
+                    format_path(directory.path + '/' + name)));
   }
 }
 
@@ -702,6 +765,14 @@ bool FileView::is_input(const FileState& file) const {
          (usage == usages.end() || !usage->second.original_attributes || usage->second.original_attributes->exists());
 }
 
+bool FileView::is_superseded(const FileState& file) const {
+  for (std::string path = file.first_path; !path.empty(); path = get_parent_path(path)) {
+    const auto usage = usages.find(path);
+    if (usage != usages.end() && usage->second.output_version > file.version) return true;
+  }
+  return false;
+}
+
 void FileView::record_lookup(const FileState& file, const Access& access) {
   if (!file.is_versioned() || file.kind == FileKind::fifo || access.caller.scope == Scope::runtime) return;
   if (file.may_exist_elsewhere) {
@@ -712,7 +783,7 @@ void FileView::record_lookup(const FileState& file, const Access& access) {
   }
   if (find_task_state(file.path, access) != nullptr) announce_absence(file);
   usages[file.first_path].is_looked_up_by_task |= access.caller.scope == Scope::task;
-  usages[file.first_path].is_observed = true;
+  if (!is_superseded(file)) usages[file.first_path].is_observed = true;
   check_original(file, role.is_writer());
   if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);
 }
@@ -723,7 +794,7 @@ FileState FileView::require_content(FileState file, const Access& access) {
   require_synchronous_outputs(file, access);
   if (file.is_versioned()) {
     Usage& usage = usages[file.first_path];
-    usage.is_observed = usage.is_read = true;
+    if (!is_superseded(file)) usage.is_observed = usage.is_read = true;
     usage.is_read_by_program |= is_program;
   }
   if (file.is_versioned() && is_program && role.is_writer() && find_kept_version(file) != nullptr) {
@@ -843,6 +914,9 @@ void FileView::announce_directories(const std::string& path, std::uint64_t posit
     const auto usage = usages.find(directory);
     if (usage != usages.end() && (usage->second.is_observed || is_listed(get_parent_path(directory))) &&
         usage->second.original_attributes == FileAttributes{} && announced_directories_.insert(directory).second) {
+      if (const auto change = changes.find(directory);
+          change != changes.end() && change->second.source == FileSource::task)
+        journal.write_note(get_note_name(task_directory_note_kind, directory), 1);
       journal.write_note(get_note_name("absent", directory), position);
     }
   }

@@ -28,7 +28,8 @@ struct ViewOptions {
   InputLog::Options input_log{};
   std::uint64_t invocation_id = 0;
   std::uint64_t command_hash = 0;
-  bool may_start_branch = false;  ///< The user has selected the checkpoint, or accepted a changed program.
+  bool may_start_branch = false;       ///< The user has selected the checkpoint, or accepted a changed program.
+  std::string standard_output_path{};  ///< See AgentConfig::standard_output_path.
 };
 
 class ContainerMounts;
@@ -77,13 +78,15 @@ class FileView {
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
     std::uint64_t listing_count = 0;
     std::uint64_t output_version = 0;                ///< Of the latest output with this path.
+    std::uint64_t first_output_version = 0;          ///< Of the first one.
     std::uint64_t output_task_position = 0;          ///< Of the point of that launch which writes the path.
     std::uint64_t linked_version = 0;                ///< Of the latest output whose path follows this symbolic link.
     std::uint64_t creation_position = max_position;  ///< Where the program has first created the path.
     bool is_first_output = false;  ///< Nothing had this path before that output, so a real file there is published.
-    bool is_output_predicated = false;  ///< The task of that output may have been skipped.
-    bool holds_outputs = false;         ///< The directory may be one that a task has created for its output.
-    bool was_directory = false;         ///< The real path has been one.
+    bool is_output_predicated = false;   ///< The task of that output may have been skipped.
+    bool has_predicated_output = false;  ///< An output with this path may be missing for that reason.
+    bool holds_outputs = false;          ///< The directory may be one that a task has created for its output.
+    bool was_directory = false;          ///< The real path has been one.
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;
@@ -118,6 +121,11 @@ class FileView {
   std::uint64_t skipped_position = 0;  ///< The process has jumped here, and has not seen the launches before it.
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
+  /// The size and mode of each output that only the machine of a former rank 0 has, by path. The size may
+  /// be `unknown_size`.
+  std::map<std::string, FileAttributes> missing_outputs;
+  /// The stores among them that the program has listed. It has seen only one member, which suffices for a removal.
+  std::set<std::string> listed_missing_stores;
   std::set<std::string> trial_paths;  ///< See add_trial_path().
   /// The first path stands for the second, which has the same parent. See BaseDirectory.
   std::pair<std::string, std::string> directory_alias;
@@ -133,6 +141,8 @@ class FileView {
   /// The members of the remote `directory`, or null in a fast-forward to a checkpoint that does not record them. Throws
   /// RetryRequest if the writer has yet to use them.
   const StoreMembers* find_store_members(const FileState& directory, const Access& access);
+  /// Throws Error if the program has not removed one of `listed_missing_stores`.
+  void check_missing_stores() const;
   /// A task opens an original in `directory`.
   void add_task_inputs(const std::string& directory);
   /// Whether a task of any node has done that.
@@ -203,6 +213,8 @@ class FileView {
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
   /// throws Error if `is_required`, and otherwise sets `uncertain_path`.
   void check_original(const FileState& file, bool is_required);
+  /// Whether a launch has since declared another version at the first path of `file`, which its Usage now describes.
+  [[nodiscard]] bool is_superseded(const FileState& file) const;
   [[nodiscard]] bool is_input(const FileState& file) const;
   [[nodiscard]] std::uint64_t get_lookup_position(const FileState& file) const;
   [[nodiscard]] const KeptVersion* find_kept_version(const FileState& file) const;
@@ -211,16 +223,24 @@ class FileView {
   void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;
   /// Whether the real file of `file` is known to come from a later launch or another branch.
   bool is_created_later(const FileState& file);
+  /// A task must find a directory that one of another node or epoch has created, since its mkdir() acts on the real
+  /// path. Returns whether that applies to `file`, whose real `attributes` the program does not see yet.
+  bool adopt_task_directory(FileState& file, const FileAttributes& attributes, const Access& access);
   /// Returns false if the journal has got an entry for the file meanwhile.
   bool resolve_real_file(FileState& file, const Access& access);
   /// Throws OutputConflictError unless the earlier outputs were published when the task of `access` was launched.
   void require_synchronous_outputs(const FileState& file, const Access& access) const;
+  /// Whether the journal shows that this process does not share its working directory with the writer of `version`.
+  [[nodiscard]] bool has_separate_directory(std::uint64_t version) const;
   /// Throws Error if the output `file`, which a task reads, is only on another machine.
   void require_local_output(const FileState& file, const Access& access);
   /// For the writer. Throws unless the program may use the real file of the output `file`.
   void require_publication(const FileState& file, const Access& access);
   /// Throws RetryRequest until the writer's machine has the published output `file`.
   void require_delivery(const FileState& file, const Access& access);
+  /// Whether this is the writer, and `file` is one of `missing_outputs`.
+  [[nodiscard]] bool is_missing_output(const FileState& file) const;
+  void resolve_missing_output(FileState& file) const;
   void resolve_output_for_program(FileState& file, const Access& access);
   /// For a process without the writer's journal. Throws RetryRequest if the writer has yet to look at the output
   /// `file`.

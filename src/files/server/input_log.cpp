@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <filesystem>
 #include <fstream>
@@ -34,7 +35,7 @@ void InputLog::load_entries(const std::string& log_path) {
     if (is_read) {
       earlier_reads_.try_emplace(path, value);
     } else {
-      earlier_reads_[path].reset();
+      earlier_absences_.insert(path);
     }
   }
 }
@@ -53,16 +54,44 @@ void InputLog::load_earlier_epochs() {
 std::vector<std::string> InputLog::list_read_paths() {
   load_earlier_epochs();
   std::vector<std::string> paths;
-  for (const auto& [path, fingerprint] : earlier_reads_) {
-    if (fingerprint) paths.push_back(path);
-  }
+  paths.reserve(earlier_reads_.size());
+  for (const auto& [path, fingerprint] : earlier_reads_) paths.push_back(path);
   return paths;
 }
 
 std::optional<Fingerprint> InputLog::find_read(const std::string& path) {
   load_earlier_epochs();
   const auto entry = earlier_reads_.find(path);
-  return entry == earlier_reads_.end() ? std::nullopt : entry->second;
+  return entry == earlier_reads_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool InputLog::has_absence(const std::string& path) {
+  return !find_read(path) && earlier_absences_.contains(path) &&
+         (!has_mark(Mark::polled, path) || has_mark(Mark::passed, path));
+}
+
+void InputLog::add_absence(const std::string& path) {
+  pending_absences_.insert(path);
+  has_pending_absences_ = true;
+}
+
+void InputLog::write_pending_absences() {
+  for (const std::string& path : std::exchange(pending_absences_, {})) append_entry(path, std::nullopt);
+  has_pending_absences_ = false;
+}
+
+std::string InputLog::get_note_name(Mark mark, const std::string& path) const {
+  const std::string name = shorten_path(path, working_directory_);
+  return fmt::format("mark-{}-{:016x}-{:016x}", static_cast<int>(mark), options_.invocation_id,
+                     XXH3_64bits(name.data(), name.size()));
+}
+
+void InputLog::add_mark(Mark mark, const std::string& path) {
+  if (!options_.directory.empty()) journal_.write_note(get_note_name(mark, path), 1);
+}
+
+bool InputLog::is_excluded(const std::string& path) {
+  return !path.empty() && (has_mark(Mark::excluded, path) || is_excluded(get_parent_path(path)));
 }
 
 }  // namespace reprise::files

@@ -24,7 +24,11 @@ constexpr const char* resumes_key = "../";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
+constexpr const char* added_file_cause = "it exists, and did not when the run first looked for it";
+
 constexpr std::size_t max_former_directory_count = 16;
+/// After this many repeats of a look-up without a launch in between, the program may be waiting for the file.
+constexpr std::uint8_t min_poll_count = 2;
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -68,12 +72,18 @@ InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::s
       record_count_(record_count),
       find_original_(std::move(find_original)),
       has_other_machines_(has_other_machines),
-      log_(std::move(log_options), role) {
+      log_(std::move(log_options), role, journal, working_directory_) {
   ++record_count_;  // Every checkpoint has the working directory.
 }
 
 void InputRecords::record_lookup(const FileState& file, std::uint64_t position) {
-  InputRecord record = own_records_[file.first_path];
+  InputRecord& previous = own_records_[file.first_path];
+  if (previous.absent_position == position && previous.poll_count < min_poll_count &&
+      ++previous.poll_count == min_poll_count) {
+    log_.add_mark(InputLog::Mark::polled, file.first_path);
+    polled_paths_[file.first_path] = position;
+  }
+  InputRecord record = previous;
   if (record.is_present() || (record.is_absent() && !file.exists())) return;
   (file.exists() ? record.present_position : record.absent_position) = position;
   add_own_record(file.first_path, record);
@@ -129,6 +139,8 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
   // Until exclude_executable(), `path` may be the executable.
   if (role_.is_executing && !executable_path_.empty()) verify_logged_read(path, record);
   if (role_.is_executing && record.is_read() && !own_records_[path].is_read()) log_read(path, record);
+  if (role_.is_executing) log_absence(path, record);
+  if (record.has_appeared && !own_records_[path].has_appeared) log_.add_mark(InputLog::Mark::excluded, path);
   own_records_[path] = record;
   // Machines may differ in the files that the program only finds, such as the output of an earlier run.
   if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
@@ -153,12 +165,23 @@ void InputRecords::exclude_executable(const std::string& path) {
   require_logged_inputs();
 }
 
-void InputRecords::record_task_change(const std::string& path) {
-  if (!own_records_.contains(path) || !paths_changed_by_tasks_.insert(path).second) return;
-  log_.exclude_path(path);
-  for (const auto& [key, target] : link_targets_) {
-    if (target == path) log_.exclude_path(key);
-  }
+void InputRecords::record_task_change(const FileState& file) {
+  // Only another node may have read an existing file.
+  if (file.source == FileSource::original && (file.exists() || own_records_.contains(file.first_path)))
+    log_.add_mark(InputLog::Mark::excluded, file.first_path);
+}
+
+void InputRecords::record_release(std::uint64_t end_position) {
+  std::erase_if(polled_paths_, [&](const auto& entry) {
+    if (entry.second < end_position) log_.add_mark(InputLog::Mark::passed, entry.first);
+    return entry.second < end_position;
+  });
+}
+
+void InputRecords::log_absence(const std::string& path, const InputRecord& record) {
+  // The checkpoint has the earlier look-ups.
+  if (record.is_absent() && !record.is_present() && record.absent_position >= role_.start_position)
+    log_.add_absence(path);
 }
 
 void InputRecords::log_read(const std::string& path, const InputRecord& record) {
@@ -172,7 +195,7 @@ void InputRecords::require_logged_inputs() {
   for (const std::string& path : log_.list_read_paths()) {
     const auto known = known_records_.find(path);
     if ((known != known_records_.end() && known->second.is_read()) || path == executable_path_ ||
-        path.ends_with(link_key_suffix) || read_change_time(path) != 0)
+        path.ends_with(link_key_suffix) || read_change_time(path) != 0 || log_.is_excluded(path))
       continue;
     journal_.read_new_entries({});
     if (!journal_.get_versions().contains(path)) refuse_input(path, {}, "it is missing");
@@ -184,11 +207,13 @@ void InputRecords::start_execution() {
   for (const auto& [path, record] : own_records_) {
     verify_logged_read(path, record);
     if (record.is_read()) log_read(path, record);
+    log_absence(path, record);
   }
 }
 
 void InputRecords::forget_lookup(const std::string& path) {
   if (!unsent_paths_.contains(path) || own_records_.at(path).is_read()) return;
+  log_.cancel_absence(path);
   unsent_paths_.erase(path);
   own_records_.erase(path);
 }
@@ -206,17 +231,31 @@ void InputRecords::verify_record(const std::string& path, const InputRecord& rec
   if (record.is_absent() && !record.is_present() && !known.is_absent() && (known.is_read() || is_same_file_system))
     refuse_input(path, known, "it is missing");
   if (!record.is_absent() && was_absent(path, record.present_position) && (record.is_read() || is_same_file_system))
-    refuse_input(path, known, "it exists, and did not when the run first looked for it");
+    refuse_input(path, known, added_file_cause);
   if (record.is_read() && known.is_read()) verify_fingerprint(path, record, known, is_resume_);
 }
 
+void InputRecords::verify_logged_absence(const std::string& path, const InputRecord& record) {
+  // Any node may have created a directory for an output.
+  if (record.is_absent() || !record.is_present() || !log_.has_absence(path) ||
+      read_attributes(path).kind != FileKind::regular || log_.is_excluded(path))
+    return;
+  // Elsewhere, the file may come from a machine with another journal.
+  if (has_other_machines_ &&
+      (!is_within(path, working_directory_) || !are_on_same_mount(path, working_directory_ + '/')))
+    return;
+  journal_.read_new_entries({});
+  if (!journal_.get_versions().contains(path)) refuse_input(path, record, added_file_cause);
+}
+
 void InputRecords::verify_logged_read(const std::string& path, const InputRecord& record) {
+  verify_logged_absence(path, record);
   // The records of an earlier invocation accept changes, but only those made before this one has read the file.
   if (const auto known = known_records_.find(path);
       known != known_records_.end() && known->second.is_read() && (!is_resume_ || !record.is_read()))
     return;
   const std::optional<Fingerprint> fingerprint = log_.find_read(path);
-  if (!fingerprint) return;
+  if (!fingerprint || log_.is_excluded(get_target(path))) return;
   InputRecord logged{.fingerprint = *fingerprint, .is_declared = record.is_declared};
   if (record.is_absent() && !record.is_present()) refuse_input(path, logged, "it is missing");
   // Only the samples can be compared, since that hash may never have started.
@@ -254,9 +293,10 @@ void InputRecords::verify_content(const FileState& file, InputRecord& known, boo
 }
 
 void InputRecords::refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const {
-  throw ChangedInputError(fmt::format("the input file {} has changed, or differs between nodes: {}. Restore it{}",
-                                      shorten_path(path.substr(0, path.find_last_not_of('/') + 1), working_directory_),
-                                      cause, known.is_declared ? "" : ", or pass --resume --accept-changed-program"));
+  throw ChangedInputError(fmt::format(
+      "the input file {} has changed, or differs between nodes: {}. Restore it{}",
+      shorten_path(path.substr(0, path.find_last_not_of('/') + 1), working_directory_), cause,
+      known.is_declared ? "" : ", or pass --accept-changed-program with --resume or the same --resume-from"));
 }
 
 void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {

@@ -18,17 +18,6 @@ Path get_creation_link(FileView& view, const std::string& path) {
   return view.journal.get_output_directory() / "local-creations" / view.get_note_name("path", path);
 }
 
-std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path) {
-  std::error_code ignored;
-  std::istringstream text(read_symlink(get_creation_link(view, path), ignored));
-  std::uint64_t position = 0;
-  text >> position;
-  for (std::int64_t time = 0; text >> time;) {
-    if (read_attributes(path).modification_time == time) return position;
-  }
-  return std::nullopt;
-}
-
 // A look-up still finds the directory, since the program may rely on it as on one that the user has created.
 bool is_later_directory(FileView& view, const std::string& path) {
   const auto usage = view.usages.find(path);
@@ -39,6 +28,17 @@ bool is_later_directory(FileView& view, const std::string& path) {
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path) {
+  std::error_code ignored;
+  std::istringstream text(read_symlink(get_creation_link(view, path), ignored));
+  std::uint64_t position = 0;
+  text >> position;
+  for (std::int64_t time = 0; text >> time;) {
+    if (matches_time(read_attributes(path).modification_time, time)) return position;
+  }
+  return std::nullopt;
+}
 
 void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
                          std::uint64_t position) {

@@ -11,6 +11,8 @@ namespace reprise::files {
 /// task, or max_position for the part of a store. Under another location, this only updates an existing note.
 void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
                          std::uint64_t position);
+/// The position in the first such note of the real file `path`, if it has one.
+std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path);
 /// Whether the real file `path` is known from such a note, and has replaced no original or output before the jump.
 bool is_later_local_output(FileView& view, const std::string& path);
 /// A node is about to create `directory` and its missing parents.

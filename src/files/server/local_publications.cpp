@@ -5,12 +5,15 @@
 #include <sstream>
 
 #include "files/output_change.hpp"
+#include "files/server/copied_files.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
 namespace {
 
 constexpr std::size_t max_publication_count = 16;
+constexpr const char* first_final_note_name = "first-final-output";
+constexpr const char* all_final_note_name = "all-final-outputs";
 
 struct LocalPublication {
   std::uint64_t position = 0;
@@ -65,6 +68,31 @@ bool has_local_version(FileView& view, const FileState& file, std::uint64_t posi
     return entry.position + 1 >= file.version && entry.position < position && entry.hash == publications.front().hash &&
            !view.records.is_of_other_branch(entry.position, entry.epoch);
   });
+}
+
+void require_final_output(FileView& view, const FileState& file) {
+  if (view.options.writer_notes == nullptr) return;
+  const std::string& path = file.first_path;
+  const FileKind kind = read_attributes(path).kind;
+  // Only the outputs of this epoch are sure to have left a note in a directory that the machines do not share.
+  const bool is_shared = file.version > view.role.start_position && !is_in_local_directory(view, path);
+  if (is_shared ? kind != FileKind::absent : kind == FileKind::regular && has_local_version(view, file, max_position))
+    return;
+  const std::optional<std::string> delivered_path = find_final_outputs(view);
+  delivered_path ? view.journal.write_note(all_final_note_name, 1)
+                 : view.journal.write_text_note(first_final_note_name, view.format_path(path));
+  const std::string cause =
+      fmt::format("code outside tasks uses the output {} after the runtime has ended", view.format_path(path));
+  if (find_final_outputs(view) == delivered_path)
+    throw Error(cause + ", and the journal of file versions cannot record that rank 0 must fetch it");
+  throw RestartError(cause + ", so the program restarts to fetch it to the machine of rank 0");
+}
+
+std::optional<std::string> find_final_outputs(FileView& view) {
+  if (!view.journal.is_created()) return std::nullopt;
+  if (view.journal.read_note(all_final_note_name)) return "";
+  const std::string path = view.journal.read_text_note(first_final_note_name);
+  return path.empty() ? std::nullopt : std::optional(expand_path(path, view.options.working_directory));
 }
 
 bool is_store_part(const FileView& view, const std::string& path) {

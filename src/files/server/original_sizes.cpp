@@ -25,6 +25,7 @@ std::uint64_t OriginalSizes::hash_path(const std::string& path) const {
 OriginalSizes::Sizes OriginalSizes::measure_sizes() {
   Sizes sizes;
   std::size_t entry_count = 0;
+  if (view_.journal.is_created()) view_.journal.read_new_entries({});
   for (std::deque directories{view_.options.working_directory}; !directories.empty(); directories.pop_front()) {
     if (directories.front() == view_.options.run_directory && entry_count != 0) continue;
     if (!is_on_local_file_system(directories.front())) continue;
@@ -37,7 +38,10 @@ OriginalSizes::Sizes OriginalSizes::measure_sizes() {
       struct stat status {};
       if (lstat(path.c_str(), &status) != 0) continue;
       if (S_ISDIR(status.st_mode)) directories.push_back(path);
-      if (S_ISREG(status.st_mode) && status.st_size != 0) sizes[hash_path(path)] = status.st_size;
+      // A failed epoch may have created or extended the file.
+      const KeptVersion* original = view_.journal.find_version(path, 0);
+      const std::uint64_t size = original != nullptr ? original->size : status.st_size;
+      if (S_ISREG(status.st_mode) && size != 0) sizes[hash_path(path)] = size;
     }
   }
   return sizes;
@@ -82,7 +86,7 @@ void OriginalSizes::verify_size(const FileState& file) {
   throw Error(fmt::format(
       "the program appends to {}, which had {} bytes on the machine of rank 0 and has {} on this one. Resume "
       "on that machine, give this one the same bytes and pass --resume, or continue with this one's by "
-      "--resume --accept-changed-program",
+      "--accept-changed-program with --resume or the same --resume-from",
       view_.format_path(file.path), expected->second, file.size));
 }
 

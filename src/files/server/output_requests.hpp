@@ -15,11 +15,20 @@ class OutputRequests {
 
   /// Throws RetryRequest until the published output `file` is on this machine, or the runtime has ended.
   void require_delivery(const FileState& file) {
-    if (service_count_ == 0 || kill(service_pid_, 0) != 0) return;
-    if (delivered_versions_[file.first_path] >= file.version) return;
+    if (!has_service() || delivered_versions_[file.first_path] >= file.version) return;
     if (!counters_.has_output_request) request_ = {file.first_path, file.version};
     counters_.has_output_request = true;
     throw RetryRequest{};
+  }
+  /// Whether the runtime has finished and ended without having delivered the output `file`.
+  bool has_missed_delivery(const FileState& file) {
+    return is_finished_ && !has_service() && delivered_versions_[file.first_path] < file.version &&
+           !(final_path_ && is_within(file.first_path, *final_path_));
+  }
+  /// The service delivers the outputs at or below `final_path`, and no launch follows.
+  void finish_service(std::optional<std::string> final_path) {
+    is_finished_ = true;
+    final_path_ = std::move(final_path);
   }
   /// An output service of the process `pid` starts or stops to serve requests.
   void report_service(pid_t pid, bool is_started) {
@@ -33,9 +42,13 @@ class OutputRequests {
   }
 
  private:
+  [[nodiscard]] bool has_service() const { return service_count_ != 0 && kill(service_pid_, 0) == 0; }
+
   Counters& counters_;
   pid_t service_pid_ = 0;
   int service_count_ = 0;
+  bool is_finished_ = false;
+  std::optional<std::string> final_path_;
   std::pair<std::string, std::uint64_t> request_;            ///< A path and its version.
   std::map<std::string, std::uint64_t> delivered_versions_;  ///< By path.
 };

@@ -16,9 +16,7 @@ namespace {
 constexpr const char* log_name = "publications";
 /// The log is compacted when it exceeds twice its previous compacted size by this many bytes.
 constexpr std::uint64_t max_excess_bytes = 16384;
-/// Some archives and file systems round a time down to an even count of seconds.
-constexpr std::int64_t coarse_time_error = 2 * nanoseconds_per_second;
-/// Others keep 10 ms, and the clocks of two servers of a file system may differ.
+/// Some archives keep 10 ms, and the clocks of two servers of a file system may differ.
 constexpr std::int64_t fine_time_error = nanoseconds_per_second / 50;
 
 struct Header {

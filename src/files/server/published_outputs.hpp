@@ -20,6 +20,7 @@ class PublishedOutputs {
   explicit PublishedOutputs(FileView& view) : view_(view) {}
 
   void add_output(const std::string& path, const Publication& publication);
+  bool has_output(const std::string& path) { return read_record(path).has_value(); }
   void remove_output(const std::string& path);
   /// Whether the real `path` is known to differ from the latest output in `usage`. Throws RetryRequest
   /// while a background thread hashes it.

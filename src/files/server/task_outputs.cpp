@@ -37,6 +37,12 @@ void keep_real_tree(FileView& view, const std::string& path, std::uint64_t posit
   view.journal.add_version(original);
 }
 
+/// Whether an earlier writer's program may have left a file at `path` whose mode an output must not inherit.
+bool has_later_program_mode(FileView& view, const std::string& path) {
+  return view.created_outputs.has_program_file(path) &&
+         read_attributes(path).mode != get_system_disk().get_default_mode();
+}
+
 /// Whether `write_time` precedes the task that has written `staging_path`, whose directory is created for that task.
 bool is_backdated(const std::string& staging_path, std::int64_t write_time) {
   return write_time < std::min(read_change_time(staging_path), read_creation_time(get_parent_path(staging_path)));
@@ -56,8 +62,8 @@ std::string TaskOutputs::resolve_program_links(const std::string& path, std::uin
 
 std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
                                         bool is_predicated, const Access& access) {
-  OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
-                           is_predicated};
+  OutputDeclaration output{path,          point_count,  access.caller.position, is_store, false, access.caller.position,
+                           is_predicated, is_predicated};
   const std::string first_path = format_point_path(path, point_count, 0);
   // A refused launch has had the same positions.
   point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
@@ -149,10 +155,13 @@ void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t
     set_modification_time(staging_path, time);
 }
 
-void TaskOutputs::keep_store_of_tasks(const std::string& path, std::uint64_t position) {
+void TaskOutputs::keep_store_of_tasks(const std::string& path, std::uint64_t position,
+                                      bool may_have_readers_elsewhere) {
   if (!view_.role.has_rank_zero || !read_attributes(path).is_directory() || !view_.journal.is_created()) return;
   view_.journal.read_new_entries(path);
-  if (view_.journal.get_versions().contains(path) || !has_task_inputs_below(view_, path)) return;
+  if (view_.journal.get_versions().contains(path) ||
+      !(may_have_readers_elsewhere || has_task_inputs_below(view_, path)))
+    return;
   editor_.get_real_files().check_epoch();
   keep_real_tree(view_, path, position);
   view_.journal.prepare_sync()();
@@ -267,6 +276,7 @@ void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!view_.role.has_rank_zero) return;
   remove_noted_originals(view_, editor_.get_real_files());
+  if (view_.options.writer_notes != nullptr) editor_.keep_absent_originals();
   for (const auto& [file, position] : replaced_inputs_) {
     // The installation may have added it already, but only for the checkpoints before the output.
     if (read_attributes(file.path) == file)
@@ -286,8 +296,27 @@ void TaskOutputs::separate_skipped_outputs() try {
 } catch (const std::runtime_error&) {  // The disk has no space for the copy, and the link has the same content.
 }
 
+void TaskOutputs::add_parent_directories(const std::string& path, const OutputDeclaration& output) {
+  for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
+    const FileState parent = view_.resolve_path(directory, false, internal_access);
+    // A fast-forward hides an original that the checkpoint records as absent.
+    const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
+                           view_.records.was_absent(directory, output.position);
+    if (parent.exists() && !is_hidden) break;
+    // An enclosing store may not be published yet, or only on another machine.
+    if (const auto change = view_.changes.find(directory); change != view_.changes.end() &&
+                                                           change->second.source == FileSource::output &&
+                                                           change->second.kind == FileKind::directory) {
+      break;
+    }
+    editor_.keep_before_output(parent, output.first_position);
+    view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
+  }
+}
+
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
+  const bool is_read_if_skipped = output.is_predicated && view_.role.are_outputs_synchronous;  // By tasks.
   bool is_observed = false;
   for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
     std::vector<FileState> links;
@@ -298,8 +327,10 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     // The view has only the path of an output that is not published yet.
     if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
         !file.is_directory() &&
-        (file.is_kept || (file.source != FileSource::output && !view_.created_outputs.is_of_other_branch(file.path)))) {
-      editor_.restore_real_file(file, attributes_.get_attributes(file).mode);
+        (file.is_kept || (file.source != FileSource::output &&
+                          (is_read_if_skipped || !view_.created_outputs.is_of_other_branch(file.path) ||
+                           has_later_program_mode(view_, file.path))))) {
+      editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
     }
     if (should_keep_versions && output.is_store && file.source == FileSource::program) view_.announce_store(file.path);
     const auto member_usages = get_descendants(view_.usages, file.path);
@@ -311,12 +342,18 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
                          std::ranges::any_of(member_usages, [&](const auto& entry) { return is_needed(entry.second); });
     // Other nodes read the other chunks of a store.
     const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
+    // Only its inode has the attributes that the program has set.
+    const bool has_changed_mode = file.source == FileSource::output && view_.usages[file.path].has_changed_attributes;
     const bool is_noticeable = file.source == FileSource::original &&
                                (file.kind == FileKind::regular || view_.is_listed(get_parent_path(file.path)));
     // The tasks of any node may have read it.
     const bool is_task_input = view_.role.are_outputs_synchronous && file.source == FileSource::output;
-    if (should_keep_versions && (is_used || is_noticeable || is_task_input || file.first_path != file.path))
-      view_.keep_tree(file, {output.position, output.position, is_loaded});
+    // A fast-forward has used the records of this version, whose real file the epoch may still be restoring.
+    const bool is_pending =
+        file.source == FileSource::output && !file.is_kept && !is_loaded && file.version > view_.published_position;
+    if (should_keep_versions &&
+        ((is_used && !is_pending) || is_noticeable || is_task_input || file.first_path != file.path))
+      view_.keep_tree(file, {output.position, output.position, is_loaded || has_changed_mode});
     is_observed |= is_noticeable && view_.is_listed(get_parent_path(file.path));
     is_observed |= is_used || is_task_input;
     if (!should_keep_versions && is_noticeable && !file.is_kept && view_.usages[file.path].is_read_by_program)
@@ -327,31 +364,29 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     for (const auto& [path, change] : get_descendants(view_.changes, file.path))
       editor_.keep_before_output(view_.resolve_path(path, false, internal_access), end_position);
     for (auto& [path, usage] : get_descendants(view_.usages, file.path)) usage = {usage.original_attributes, {}};
-    view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
-                               {}};
+    // The resolution of a path below an absent directory has not looked for an original.
+    if (auto& attributes = view_.usages[file.path].original_attributes; is_original && !file.exists() && !attributes)
+      attributes = FileAttributes{};
+    const std::uint64_t first_version = view_.usages[file.path].first_output_version;
+    const bool has_predicated_output = view_.usages[file.path].has_predicated_output || output.is_first_predicated;
+    // The program may have used the original before an earlier launch, or moved it with its directory.
+    const bool needs_original = is_used || is_noticeable || !is_original;
+    view_.usages[file.path] = {needs_original ? view_.usages[file.path].original_attributes : std::nullopt, {}};
     view_.usages[file.path].output_version = output.position + 1;
+    view_.usages[file.path].first_output_version = first_version != 0 ? first_version : output.first_position + 1;
     view_.usages[file.path].output_task_position =
         output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
     view_.usages[file.path].is_output_predicated = output.is_predicated;
+    view_.usages[file.path].has_predicated_output = has_predicated_output;
     view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());
-    for (std::string directory = get_parent_path(file.path); !directory.empty();
-         directory = get_parent_path(directory)) {
-      const FileState parent = view_.resolve_path(directory, false, internal_access);
-      // A fast-forward hides an original that the checkpoint records as absent.
-      const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
-                             view_.records.was_absent(directory, output.position);
-      if (parent.exists() && !is_hidden) break;
-      // An enclosing store may not be published yet, or only on another machine.
-      if (const auto change = view_.changes.find(directory); change != view_.changes.end() &&
-                                                             change->second.source == FileSource::output &&
-                                                             change->second.kind == FileKind::directory) {
-        break;
-      }
-      editor_.keep_before_output(parent, output.first_position);
-      view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
-    }
+    add_parent_directories(file.path, output);
+    // If the task is skipped, a new rank 0 must remove its own original, whichever file the program has removed.
+    if (const auto change = view_.changes.find(file.path); output.is_predicated && change != view_.changes.end() &&
+                                                           change->second.source == FileSource::program &&
+                                                           change->second.kind == FileKind::absent)
+      change->second.was_original = true;
     editor_.detach_copy(file.path);
     editor_.set_change(file.path, {FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
                                    file.path, output.position + 1});

@@ -25,8 +25,8 @@ class TaskOutputs {
   /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
   void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
   /// For rank 0, before the output of the task at `position` gets `path`. Keeps an original store there if a task of
-  /// any node or epoch has read it, which is not known at the launch.
-  void keep_store_of_tasks(const std::string& path, std::uint64_t position);
+  /// any node or epoch has read it, which is not known at the launch, or if a task of another machine may have.
+  void keep_store_of_tasks(const std::string& path, std::uint64_t position, bool may_have_readers_elsewhere);
   /// For the same moment. If the program has created the directory `path`, this records that it lacked the members of
   /// the store at `staging_path`, which a repeat would take for originals.
   void keep_absent_members(const std::string& path, const std::string& staging_path, std::uint64_t position);
@@ -48,6 +48,7 @@ class TaskOutputs {
     bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
     bool is_predicated;
+    bool is_first_predicated;
   };
   struct LaunchTime {
     std::uint64_t position;
@@ -71,6 +72,8 @@ class TaskOutputs {
   void add_launch_time(const OutputDeclaration& output);
   /// Whether the view may know the path of any point of an index launch.
   bool has_used_point(const OutputDeclaration& output);
+  /// Adds the missing directories above `path`, which the task of `output` creates, to the view.
+  void add_parent_directories(const std::string& path, const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;

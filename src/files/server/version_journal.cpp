@@ -50,6 +50,8 @@ constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
 /// Holds the file name of the home's journal in the working directory.
 constexpr const char* fork_record_name = "fork-name";
+/// In a journal in the working directory: a symbolic link to each copied home that has used it.
+constexpr const char* copy_links_name = "copies";
 constexpr const char* markers_name = "markers";
 constexpr const char* former_directories_name = "former-directories";
 /// The position at which a copy of the run directory has continued a journal that it shares with its original.
@@ -145,6 +147,11 @@ void create_link(const Path& home_directory, const Path& working_directory) {
   const bool has_entries = exists(home_directory / entries_name, error);
   if (!has_entries && !are_on_same_mount(home_directory / entries_name, link)) {
     mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
+    if (exists(home_directory / copy_flag_name, error) && !belongs_to_other_user(link)) {
+      create_directory(link / copy_links_name, error);
+      create_symlink(home_directory,
+                     link / copy_links_name / get_fork_pointer(home_directory, working_directory).filename(), error);
+    }
     return;
   }
   create_symlink(home_directory, link, error);
@@ -241,6 +248,16 @@ std::optional<Descriptor> lock_journal(const std::string& directory) {
   return file;
 }
 
+/// Whether the journal of `home_directory` in `working_directory` is also that of a copy which still exists.
+bool is_used_by_copy(const Path& home_directory, const Path& working_directory) {
+  const Path link = get_link_path(home_directory, working_directory);
+  return std::ranges::any_of(list_paths(link / copy_links_name), [&](const Path& path) {
+    std::error_code error;
+    return exists(path, error) && !equivalent(path, home_directory, error) &&
+           get_link_path(read_symlink(path, error), working_directory) == link;
+  });
+}
+
 void remove_markers(const Path& home_directory) {
   std::error_code error;
   for (const Path& link : list_paths(home_directory / markers_name)) remove(read_symlink(link, error), error);
@@ -298,6 +315,11 @@ void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   open_directory();
   std::error_code error;
   fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
+}
+
+void VersionJournal::remove_note(const std::string& name) {
+  open_directory();
+  unlink((directory_ / "notes" / name).c_str());
 }
 
 void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_success_note_name(epoch), 1); }
@@ -796,7 +818,9 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
       const Path link = get_link_path(home_directory, location.working_directory);
       const bool is_of_other_home =
           is_symlink(link, error) && exists(link, error) && !equivalent(link, home_directory, error);
-      if (!location.working_directory.empty() && !is_of_other_home) remove_all(link, error);
+      if (!location.working_directory.empty() && !is_of_other_home &&
+          !is_used_by_copy(home_directory, location.working_directory))
+        remove_all(link, error);
       remove(get_fork_pointer(home_directory, location.working_directory), error);
     }
     remove_all(home_directory, error);

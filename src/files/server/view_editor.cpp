@@ -177,6 +177,10 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
   }
   if (view_.role.is_writer() && !is_declaration && change.kind != FileKind::absent)
     view_.created_outputs.add_program_file(path);
+  if (!is_declaration) {
+    view_.missing_outputs.erase(path);
+    view_.listed_missing_stores.erase(path);
+  }
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   entry = std::move(change);
@@ -198,7 +202,11 @@ void ViewEditor::mark_removed(const FileState& file) {
   view_.changes.erase(path);
   view_.usages.erase(path);
   view_.records.forget_lookup(path);
-  if (view_.role.is_writer()) view_.journal.remove_versions(path);
+  if (is_moving_directory_) {
+    moved_temporary_paths_.push_back(path);
+  } else if (view_.role.is_writer()) {
+    view_.journal.remove_versions(path);
+  }
 }
 
 void ViewEditor::replace_file(const FileState& file, const Access& access, bool is_temporary,
@@ -324,9 +332,13 @@ void ViewEditor::link_version(const FileState& source, const std::string& path, 
   real_files_.move_copy(location, path);
 }
 
-void ViewEditor::restore_real_file(const FileState& file, mode_t mode) {
+void ViewEditor::restore_real_file(const FileState& file, mode_t mode, bool needs_content) {
   const FileAttributes real = read_attributes(file.path);
-  if (file.exists() ? real.kind == FileKind::regular && real.mode == mode : real.kind != FileKind::regular) return;
+  const bool is_outdated = needs_content && file.source == FileSource::original && has_kept_content(file) &&
+                           (real.size != file.size || real.modification_time != file.modification_time);
+  if (file.exists() ? real.kind == FileKind::regular && real.mode == mode && !is_outdated
+                    : real.kind != FileKind::regular)
+    return;
   real_files_.check_epoch();
   back_up_file(view_, file.path, file.location);
   if (!file.exists()) return real_files_.remove_file(file.path);
@@ -354,11 +366,16 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
     return move_tree(source, destination, access);
   }
   is_moving_directory_ = true;
-  const absl::Cleanup cleanup = [this] { is_moving_directory_ = false; };
+  const absl::Cleanup cleanup = [this] {
+    is_moving_directory_ = false;
+    moved_temporary_paths_.clear();
+  };
   try {
     move_tree(source, destination, access);
     view_.journal.prepare_sync()();
     real_files_.move_file(source.path, destination.path);
+    // A real file without an entry counts as an original, for the other nodes and for a recovery.
+    for (const std::string& path : moved_temporary_paths_) view_.journal.remove_versions(path);
   } catch (const std::system_error& error) {
     throw Error(fmt::format("cannot rename {} to {}: {}", view_.format_path(source.path),
                             view_.format_path(destination.path), error.what()));
@@ -442,6 +459,22 @@ void ViewEditor::keep_original(const std::string& path, const FileView::Change& 
   FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
   view_.keep_version(original,
                      {0, 0, true, change.is_temporary, change.has_other_links, change.source == FileSource::program});
+}
+
+void ViewEditor::keep_absent_originals() {
+  view_.journal.read_new_entries({});
+  if (view_.journal.get_writer_epoch() >= view_.role.start_epoch) return;
+  for (const auto& [path, change] : view_.changes) {
+    const bool is_created_by_task =
+        (change.source == FileSource::output && change.first_path == path) || view_.usages[path].holds_outputs;
+    if (is_created_by_task && view_.usages[path].original_attributes == FileAttributes{}) keep_original(path, change);
+    // The program has renamed or linked this original, and the restoration of an output is about to replace it.
+    if (const auto first = view_.changes.find(change.first_path); change.source == FileSource::original &&
+                                                                  first != view_.changes.end() &&
+                                                                  first->second.source == FileSource::output)
+      keep_original(first->first, first->second);
+  }
+  view_.journal.prepare_sync()();
 }
 
 void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
@@ -664,6 +697,10 @@ void ViewEditor::verify_final_contents() {
       continue;
     const auto hash = view_.journal.read_note(get_final_note_name(view_, view_.journal.get_writer_epoch(), path));
     if (!hash || hash_real_file(view_.journal, path).value_or(*hash) == hash) continue;
+    // A job script may stage the input again at each start.
+    if (const std::string original = view_.journal.get_content_path(versions.at(0));
+        read_attributes(path).size == versions.at(0).size && is_prefix_of(path, original))
+      continue;
     throw Error(
         fmt::format("{} has changed since the run ended, and --resume would overwrite it, because the program "
                     "opens it for writing. Rename it, and the run regenerates its own version",

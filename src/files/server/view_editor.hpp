@@ -54,7 +54,8 @@ class ViewEditor {
   void detach_copy(const std::string& path);
 
   /// For the writer, before an output replaces `file` and inherits its `mode`. Undoes the changes of an earlier writer.
-  void restore_real_file(const FileState& file, mode_t mode);
+  /// With `needs_content`, an original also gets its content back, since the task may be skipped.
+  void restore_real_file(const FileState& file, mode_t mode, bool needs_content);
   /// Whether the program may have created `path` exclusively and removed it, which the view has then forgotten.
   [[nodiscard]] bool may_be_forgotten(const std::string& path) const { return forgotten_paths_[get_path_bit(path)]; }
 
@@ -75,6 +76,10 @@ class ViewEditor {
   /// The program jumps over launches, whose outputs may replace files that it has removed.
   void skip_to_position(std::uint64_t position);
 
+  /// For a rank 0 whose journal has not had the writer of its checkpoint. Adds the paths that the program has seen
+  /// absent before their outputs, so that a later process does not take the restored files for originals. It also adds
+  /// the renamed originals whose first path has an output.
+  void keep_absent_originals();
   /// Makes the real files equal to the view, when the process becomes the writer. Returns the descriptors among
   /// `open_files` that must be reopened, each with its path.
   std::vector<std::pair<int, std::string>> install_changes(const std::vector<OpenFile>& open_files);
@@ -144,6 +149,7 @@ class ViewEditor {
   /// The first installed path of each first path and version, during an installation.
   std::map<std::pair<std::string, std::uint64_t>, std::string> installed_versions_;
   std::set<std::string> task_directories_;
+  std::vector<std::string> moved_temporary_paths_;  ///< Their entries stay in the journal until the real rename.
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
   bool has_created_symlink_ = false;

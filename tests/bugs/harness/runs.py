@@ -133,6 +133,13 @@ class Cluster(Run):
     def kill_node(self, index: int) -> None:
         kill_all([self.agents.pop(index)])
 
+    def read_lines_after_takeover(self, last_line: str) -> list[str]:
+        """Omits one immediate repeat of `last_line`, which the killed coordinator may not have recorded."""
+        lines = self.read_lines()
+        if last_line in lines and lines[(index := lines.index(last_line)) + 1:][:1] == [last_line]:
+            del lines[index]
+        return lines
+
     def wait_for_exit(self, timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> int | None:
         """Returns 0 if all running nodes exit with status 0, and otherwise another node's status."""
         return next((status for status in wait_for_all(self.agents.values(), timeout_seconds) if status != 0), 0)

@@ -27,6 +27,14 @@ int read_at_tile(reprise::ReadWrite<double>, char name) {
   return int(line.size());
 }
 
+/// The directory of the barrier is the only entry of REPRISE_DIRECT_PATHS.
+int wait_at_barrier() {
+  const fs::path directory = std::getenv("REPRISE_DIRECT_PATHS");
+  std::ofstream(directory / "reached").close();
+  while (!fs::exists(directory / "open")) usleep(10000);
+  return 0;
+}
+
 double advance(reprise::ReadWrite<double> level, int microseconds) {
   usleep(microseconds);
   return level[0] += 1;
@@ -51,6 +59,8 @@ int main(int argument_count, char** arguments) {
     if (name == "skip") runtime.launch_if<write_output>(reprise::Predicate(run_step(0), 1e9), index, path);
     if (name == "store") run_step(0), runtime.save_fields(path, {{"level", level}}, {{"index", double(index)}});
     if (name == "load") runtime.load_fields(path, {{"level", level}});
+    if (name == "load-index")
+      std::printf("index %g\n", std::get<double>(runtime.load_fields(path, {{"level", level}}).at("index")));
     if (name == "mv") fs::rename(path, other);
     if (name == "cp") std::ofstream(other) << std::ifstream(path).rdbuf();
     if (name == "rm") fs::remove_all(path);
@@ -71,6 +81,7 @@ int main(int argument_count, char** arguments) {
     if (name == "append") std::ofstream(path, std::ios::app) << "appended " << index << '\n';
     if (name == "size") std::printf("size %s %d\n", path.c_str(), fs::exists(path) ? int(fs::file_size(path)) : -1);
     if (std::string line; name == "read") getline(std::ifstream(path), line), std::printf("read %s\n", line.c_str());
+    if (name == "barrier") runtime.wait(runtime.launch<wait_at_barrier>());
     if (name == "step") runtime.wait(run_step(0));
     if (name == "checkpoint") {
       runtime.wait(run_step(0));

@@ -18,7 +18,7 @@ OPTIONS = ["--workers", 1, "--spares", 1, "--checkpoint-interval", 0.5, "--failu
 
 
 def check_result(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("model.cpp")
+    program = scenario.build_program("datum_model.cpp")
     machines = NetworkMachines(scenario, NODE_COUNT)
     *active_nodes, spare = range(NODE_COUNT)
     for node in range(NODE_COUNT):

@@ -26,7 +26,7 @@ def check_scenario(scenario: Scenario) -> Verdict:
     wait_until(lambda: len(list(run.get_disk(3).glob(notes))) >= note_count, "the follower's look-up of `restart`")
     run.kill_node(0)
     status = run.wait_for_exit()
-    lines, files = run.read_lines(), run.read_files(3)
+    lines, files = run.read_lines_after_takeover("pause 1"), run.read_files(3)
     actual = format_outcome(run, status, f"{lines}, {describe_difference(expected_files, files)}")
     return (status, lines, files) == (0, expected_lines, expected_files), f"{expected_lines}, equal files", actual
 

@@ -19,7 +19,7 @@ INITIAL_FILES = {"summary.txt": "earlier results\n"}
 
 
 def check_second_copy(scenario: Scenario) -> Verdict:
-    program = [PYTHON, scenario.copy_source("member.py")]
+    program = [PYTHON, scenario.copy_source("rotating_member.py")]
     expected_lines, expected_files = scenario.run_reference([*program, 90, 1], INITIAL_FILES)
     scratch_directory = scenario.create_directory("scratch")
     run_checked("mount", "-t", "tmpfs", "tmpfs", scratch_directory)

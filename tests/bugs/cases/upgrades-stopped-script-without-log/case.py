@@ -1,6 +1,6 @@
-"""Bug: The resume of a script that 0.4.0 has stopped loses lines if the launcher can read no node's program.log.
+"""Bug: The resume of a script that 0.4.0 has stopped loses lines if no node has its program.log.
 
-Trigger: As in upgrades-stopped-script-loses-lines. The case removes the logs, as if they were on other machines.
+Trigger: As in upgrades-stopped-script-loses-lines. The logs are removed before the resume.
 
 Control: The logs stay.
 """

@@ -1,0 +1,30 @@
+// What the replacements of libgfortran's functions have in common.
+#pragma once
+
+#include <dlfcn.h>
+
+#include <cstdint>
+
+/// The first members of each of libgfortran's statements.
+struct FortranStatement {
+  std::int32_t flags;
+  std::int32_t unit;
+};
+
+namespace reprise::bindings {
+
+/// In the flags of READ and WRITE.
+constexpr std::int32_t internal_unit_flag = 1 << 14;
+
+template <class Function>
+Function* find_function(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+/// Only the issuing thread can wait for tasks. Any other may belong to a task, as the threads of OpenMP do.
+bool can_wait_for_tasks();
+
+/// Returns libgfortran's number for the unit that the calling task or program knows as `number`.
+std::int32_t translate_unit(std::int32_t number);
+
+}  // namespace reprise::bindings

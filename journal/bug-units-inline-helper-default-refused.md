@@ -1,0 +1,10 @@
+# A resume refuses an unchanged inline program whose helper has a computed default
+
+Case: units-inline-helper-default-refused, which is expected to fail. Found by a model tester of the part `units`. Class 2, and a regression against 0.4.0.
+
+**Symptom.** Under `python3 -c`, a task calls `def log_progress(text, start_time=time.time())`. `--resume` exits with status 1.
+
+**Cause.** No file holds such code, so the fix of branches-python-inline-helper-change-accepted hashes the helpers' bytecode and evaluated defaults.
+A function does not record whether its default was a literal.
+
+**Why that fix stays.** Without it, a resume accepts a changed default and gives a wrong answer with status 0. `--accept-changed-program` passes the refusal.

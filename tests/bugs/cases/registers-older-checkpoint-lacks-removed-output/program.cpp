@@ -1,0 +1,32 @@
+// Looks up an output after the first checkpoint, and removes it before the second. The argument is the path of a gate
+// file.
+#include <reprise/reprise.hpp>
+
+#include <unistd.h>
+#include <chrono>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+static void write_dump(reprise::OutputFile file) { std::ofstream(file.staging_path) << "dump\n"; }
+static int wait_for_gate(std::string_view path) {
+  while (access(std::string(path).c_str(), F_OK) != 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  return 0;
+}
+
+int main(int, char** arguments) {
+  reprise::Runtime runtime;
+  runtime.launch<write_dump>("dumps/restart.txt");
+  runtime.wait(runtime.request_checkpoint());
+  const bool has_restart_file = std::filesystem::exists("dumps/restart.txt");
+  std::filesystem::remove("dumps/restart.txt");
+  for (const char* path : {"dumps/first.txt", "dumps/second.txt"}) {
+    runtime.launch<write_dump>(path);
+    runtime.wait(runtime.request_checkpoint());
+  }
+  std::printf("saved\n");
+  std::fflush(stdout);
+  runtime.wait(runtime.launch<wait_for_gate>(arguments[1]));
+  std::printf("restart.txt %s\n", has_restart_file ? "existed" : "was absent");
+}

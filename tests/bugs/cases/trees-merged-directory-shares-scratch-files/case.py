@@ -1,0 +1,29 @@
+"""Bug: Nodes merge their directories of `mktemp -d`, and their tasks then overwrite each other's scratch files.
+
+Trigger: Node 1 writes an output. The tasks of both nodes then pass their tiles through a file with one name.
+
+Control: Each task has its own file name.
+"""
+
+import os
+
+from harness.comparison import run_program
+from harness.scenario import PYTHON, Scenario, run_scenario
+from harness.verdict import Verdict, select_outcome
+
+EXPECTED_OUTPUT = "[0. 0. 1. 1.]\n"
+
+
+def check_result(scenario: Scenario) -> Verdict:
+    os.environ["REPRISE_DIRECT_PATHS"] = str(scenario.create_directory("markers"))
+    name = "solver-{}.in" if scenario.is_control else "solver.in"
+    command = ["bash", "-c", f"cd $(mktemp -d job-XXXXXX) && {PYTHON} {scenario.copy_source('model.py')} {name}"]
+    result = run_program(scenario, command, "--nodes 2 --placement static", timeout_seconds=90)
+    return (
+        select_outcome((result.status, result.output) == (0, EXPECTED_OUTPUT), result.status == 1),
+        f"status 0 and {EXPECTED_OUTPUT}",
+        f"status {result.status} and {result.output} {result.error[-260:]}",
+    )
+
+
+run_scenario(check_result)
