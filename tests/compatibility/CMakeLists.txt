@@ -1,6 +1,6 @@
 set(programs reprise_cli)
 foreach(source ring_program.cpp ring_program.c ring_program.f90 grid_program.cpp case_program.cpp
-               forcing_program.cpp)
+               forcing_program.cpp input_program.cpp)
   string(REPLACE . _ program ${source})
   add_executable(${program} ${source})
   target_link_libraries(${program} PRIVATE reprise::reprise)
@@ -17,4 +17,4 @@ reprise_add_test(compatibility_test SOURCES compatibility_test.cpp PROCESSORS 2 
 target_compile_definitions(compatibility_test PRIVATE REPRISE_PYTHON="${python}"
                                                       REPRISE_PYTHON_PATH="${python_path}")
 reprise_add_test(released_case_test SOURCES released_case_test.cpp PROCESSORS 2 DEPENDS reprise_cli case_program_cpp
-                 forcing_program_cpp)
+                 forcing_program_cpp input_program_cpp)

@@ -1,4 +1,4 @@
-// Wrote the case directories in 0.4.0/cases.tar.xz, so its calls must not change. It has output files, a store, named
+// Wrote the case directories in each cases.tar.xz, so its calls must not change. It has output files, a store, named
 // checkpoints, and files that it reads and writes outside tasks. Usage: case_program STEP_COUNT
 #include <unistd.h>
 

@@ -1,5 +1,5 @@
-// Whole case directories that version 0.4.0 left: the run directory, the output files and the files that the program
-// wrote outside tasks. create-case-fixtures.sh made them.
+// Whole case directories that released versions left: the run directory, the output files and the files that the
+// program wrote outside tasks. create-case-fixtures.sh made them.
 #include <gmock/gmock.h>
 
 #include <map>
@@ -10,8 +10,10 @@ namespace reprise::testing {
 namespace {
 
 namespace fs = std::filesystem;
+using ::testing::Combine;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
+using ::testing::Values;
 
 /// The content of the program's files, by their paths within `case_directory`.
 std::map<std::string, std::string> read_program_files(const fs::path& case_directory) {
@@ -24,12 +26,16 @@ std::map<std::string, std::string> read_program_files(const fs::path& case_direc
   return contents;
 }
 
-/// The parameter is the name of the case.
-class ReleasedCase : public ::testing::TestWithParam<std::string> {
+void extract_archive(const std::string& name, const TemporaryDirectory& directory) {
+  const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/" + name;
+  ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+}
+
+/// The parameters are the version and the name of the case.
+class ReleasedCase : public ::testing::TestWithParam<std::tuple<const char*, const char*>> {
  protected:
   void SetUp() override {
-    const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/cases.tar.xz";
-    ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+    extract_archive(std::get<0>(GetParam()) + std::string("/cases.tar.xz"), directory);
     expected_output = read_file(directory / "expected/stdout.txt");
   }
 
@@ -41,7 +47,7 @@ class ReleasedCase : public ::testing::TestWithParam<std::string> {
   }
 
   [[nodiscard]] CommandResult resume_run(Arguments options, const std::string& step_count = "160") const {
-    if (GetParam() == "shared") options = concatenate(options, {"--checkpoint-directory", "saved"});
+    if (case_name == "shared") options = concatenate(options, {"--checkpoint-directory", "saved"});
     return run_subcommand(
         concatenate(concatenate({"run", "--run-directory=run", "--accept-changed-program", "--workers=1"}, options),
                     {"--", REPRISE_BINARY_DIRECTORY "/test-bin/case_program_cpp", step_count}));
@@ -52,14 +58,29 @@ class ReleasedCase : public ::testing::TestWithParam<std::string> {
   }
 
   TemporaryDirectory directory;
-  const fs::path case_directory = directory / GetParam();
-  const std::string checkpoint_directory = GetParam() == "shared" ? "saved" : "run";
+  const std::string case_name = std::get<1>(GetParam());
+  const fs::path case_directory = directory / case_name;
+  const std::string checkpoint_directory = case_name == "shared" ? "saved" : "run";
   std::string expected_output;
 };
 
-INSTANTIATE_TEST_SUITE_P(Version04, ReleasedCase,
-                         ::testing::Values("stopped", "interrupted", "shared", "finished", "shrunk", "nodes"),
-                         [](const auto& info) { return info.param; });
+std::string get_case_name(const ::testing::TestParamInfo<ReleasedCase::ParamType>& info) {
+  return std::get<1>(info.param);
+}
+
+/// The cases that all tests use. The others are only resumed.
+class VariedCase : public ReleasedCase {};
+
+const auto version_04_cases =
+    Combine(Values("0.4.0"), Values("stopped", "interrupted", "shared", "finished", "shrunk", "nodes"));
+INSTANTIATE_TEST_SUITE_P(Version04, ReleasedCase, version_04_cases, get_case_name);
+INSTANTIATE_TEST_SUITE_P(Version04, VariedCase, version_04_cases, get_case_name);
+INSTANTIATE_TEST_SUITE_P(Version05, ReleasedCase,
+                         Combine(Values("0.5.0"), Values("stopped", "interrupted", "shared", "finished", "shrunk",
+                                                         "nodes", "finished_branch", "stopped_branch")),
+                         get_case_name);
+INSTANTIATE_TEST_SUITE_P(Version05, VariedCase, Combine(Values("0.5.0"), Values("nodes", "stopped_branch")),
+                         get_case_name);
 
 TEST_P(ReleasedCase, ResumeCompletesTheOutputAndTheFiles) {
   const CommandResult result = resume_run({"--resume", "--nodes=3"});
@@ -67,21 +88,21 @@ TEST_P(ReleasedCase, ResumeCompletesTheOutputAndTheFiles) {
   expect_complete_files();
 }
 
-TEST_P(ReleasedCase, ResumesTwiceOnOtherNodeCounts) {
+TEST_P(VariedCase, ResumesTwiceOnOtherNodeCounts) {
   EXPECT_THAT(resume_run({"--resume", "--nodes=2"}, "100").standard_output, HasSubstr("\n100 "));
   const CommandResult result = resume_run({"--resume", "--nodes=4"});
   EXPECT_EQ(result.standard_output, expected_output.substr(expected_output.find("\n101 ") + 1));
   expect_complete_files();
 }
 
-TEST_P(ReleasedCase, ResumesFromAKeptCheckpoint) {
+TEST_P(VariedCase, ResumesFromAKeptCheckpoint) {
   const CommandResult result = resume_run({"--resume-from=step-20", "--nodes=2"});
   EXPECT_THAT(result.standard_output, HasSubstr("\n22 "));
   EXPECT_THAT(expected_output, EndsWith(result.standard_output));
   expect_complete_files();
 }
 
-TEST_P(ReleasedCase, OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirectory) {
+TEST_P(VariedCase, OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirectory) {
   // The journal is there if the run directory is on another file system.
   const fs::path home = *fs::directory_iterator(case_directory / checkpoint_directory / "file-versions");
   const fs::path journal = directory / "original" / (".reprise-files-" + home.filename().string());
@@ -92,7 +113,7 @@ TEST_P(ReleasedCase, OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirecto
   EXPECT_TRUE(exists(journal));
 }
 
-TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
+TEST_P(VariedCase, KeptCheckpointsAreEqualAfterAResume) {
   const auto export_checkpoints = [&](const std::string& name) {
     for (const std::string checkpoint : {"step-20", "step-40", "step-60"}) {
       EXPECT_THAT(run_subcommand({"export", "--run-directory", checkpoint_directory, "--checkpoint", checkpoint,
@@ -107,13 +128,20 @@ TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
   EXPECT_EQ(export_checkpoints("after"), stores);
 }
 
+TEST(ReleasedLoad, ExtensionRepeatsTheLaunchesOfTheLoads) {
+  const TemporaryDirectory directory;
+  extract_archive("0.5.0/cases.tar.xz", directory);
+  const CommandResult result =
+      run_command({get_program_path("reprise"), "run", "--run-directory=run", "--nodes=3", "--workers=1", "--resume",
+                   "--accept-changed-program", "--", (REPRISE_BINARY_DIRECTORY "/test-bin/input_program_cpp"), "5"},
+                  default_timeout, directory / "loaded");
+  EXPECT_THAT(result.standard_output, EndsWith("4 120\n5 180\n")) << result;
+}
+
 /// create-loop-fixture.sh made these cases.
 class ReleasedLoop : public ::testing::Test {
  protected:
-  void SetUp() override {
-    const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/loop.tar.xz";
-    ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
-  }
+  void SetUp() override { extract_archive("0.4.0/loop.tar.xz", directory); }
 
   void expect_total(const std::string& name, const std::string& step_count, const std::string& total) const {
     const CommandResult result = run_command(
