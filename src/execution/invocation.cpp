@@ -6,6 +6,7 @@
 
 #include "data/launch.hpp"
 #include "files/server_link.hpp"
+#include "output/open_files.hpp"
 
 namespace reprise {
 namespace {
@@ -81,9 +82,18 @@ void invoke_output_task(const TaskType& task, TaskContext context, bool is_index
   } catch (const Error&) {
     failure = std::current_exception();
   }
-  if (!failure) return call_service([&] { outputs->stage_output(position, staging_path, final_path); });
-  outputs->handle_task_failure(position);
-  std::rethrow_exception(failure);
+  if (failure) {
+    outputs->handle_task_failure(position);
+    std::rethrow_exception(failure);
+  }
+  call_service([&] {
+    // A library may still have data in its buffers, which neither a checkpoint nor a copy of the file would include.
+    if (!output::list_writable_descriptors(staging_path).empty()) {
+      throw Error(
+          fmt::format("it has not closed its output file '{}'; close the file before the task returns", final_path));
+    }
+    outputs->stage_output(position, staging_path, final_path);
+  });
 }
 
 }  // namespace reprise

@@ -329,7 +329,6 @@ struct PreloadInterface {
   /// They are all 0 if the process has no server.
   const Counters& (*get_counters)();
   void (*report_task_write)(int descriptor);
-  bool (*flush_file_buffer)(std::FILE* stream);
   std::uint64_t (*get_message_count)();
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";

@@ -127,10 +127,6 @@ bool set_runtime_hooks(const RuntimeHooks& hooks) {
   return true;
 }
 
-bool flush_file_buffer(std::FILE* stream) {
-  return get_interface() == nullptr || get_interface()->flush_file_buffer(stream);
-}
-
 void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }

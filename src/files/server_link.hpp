@@ -26,8 +26,6 @@ bool set_runtime_hooks(const RuntimeHooks& hooks);
 
 /// The running task writes to `descriptor`.
 void report_task_write(int descriptor);
-/// Flushes the std::filebuf that owns `stream`, if there is one. Returns false and sets errno if the write fails.
-bool flush_file_buffer(std::FILE* stream);
 
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.

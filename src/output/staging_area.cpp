@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstdio>
 #include <mutex>
 #include <optional>
 #include <system_error>
@@ -11,23 +10,9 @@
 #include "checkpoint/temporary_files.hpp"
 #include "files/output_change.hpp"
 #include "files/server_link.hpp"
-#include "output/hdf5_files.hpp"
-#include "output/open_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
-
-// glibc exports these functions for its list of streams, but no longer declares them.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" {
-void _IO_list_lock();
-void _IO_list_unlock();
-void* _IO_iter_begin();
-void* _IO_iter_end();
-void* _IO_iter_next(void* entry);
-std::FILE* _IO_iter_file(void* entry);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace reprise::output {
 namespace {
@@ -41,21 +26,6 @@ constexpr std::size_t max_pattern_count = 1024;
 std::string remove_digits(std::string path) {
   std::erase_if(path, [](char character) { return character >= '0' && character <= '9'; });
   return path;
-}
-
-/// Writes the buffer of the C or C++ stream on `descriptor`, if there is one. A flush of all streams could wait for the
-/// program.
-void flush_stream(int descriptor, const std::string& final_path) {
-  int error = 0;
-  _IO_list_lock();
-  for (void* entry = _IO_iter_begin(); entry != _IO_iter_end(); entry = _IO_iter_next(entry)) {
-    std::FILE* stream = _IO_iter_file(entry);
-    if (fileno_unlocked(stream) == descriptor && (!files::flush_file_buffer(stream) || std::fflush(stream) != 0))
-      error = errno;
-  }
-  _IO_list_unlock();
-  if (error != 0)
-    throw Error(fmt::format("cannot write output file '{}': {}", final_path, std::generic_category().message(error)));
 }
 
 }  // namespace
@@ -223,14 +193,6 @@ StagedOutput& StagingArea::get_file(std::uint64_t position) {
 
 void StagingArea::stage_output(std::uint64_t position) {
   StagedOutput& output = get_file(position);
-  for (const int descriptor : list_writable_descriptors(output.staging_path)) {
-    // Whatever the program flushes later would not reach the copies.
-    if (output.location != Location::shared_target || context_.location == OutputLocation::local)
-      throw Error(fmt::format("it has not closed its output file '{}'", output.final_path));
-    flush_stream(descriptor, output.final_path);
-    if (!flush_hdf5_file(descriptor, output.staging_path))
-      throw Error(fmt::format("HDF5 cannot flush the output file '{}', which it has not closed", output.final_path));
-  }
   std::string cause;
   try {
     const std::uint64_t size = context_.disk.open_file(output.staging_path, OpenMode::read)->get_size();

@@ -355,8 +355,7 @@ ServerCall::~ServerCall() {
   errno = previous_error;
 }
 
-extern "C" const PreloadInterface reprise_preload_interface{has_server,        set_hooks,        call_server,
-                                                            transfer_file_id,  get_counters,     report_task_write,
-                                                            flush_file_buffer, get_message_count};
+extern "C" const PreloadInterface reprise_preload_interface{
+    has_server, set_hooks, call_server, transfer_file_id, get_counters, report_task_write, get_message_count};
 
 }  // namespace reprise::files

@@ -143,8 +143,6 @@ bool separate_descriptor(int descriptor, Separation separation);
 void watch_task_writes(int descriptor, bool is_watched);
 /// Reports the first write of a task to a watched descriptor. The server stops the run if the data would be lost.
 void report_task_write(int descriptor);
-/// Flushes the std::filebuf that owns `stream`, if there is one. Returns false and sets errno if the write fails.
-bool flush_file_buffer(std::FILE* stream);
 
 /// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
 bool redirect_descriptor(int descriptor, int source);

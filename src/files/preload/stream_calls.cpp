@@ -1,7 +1,6 @@
 // A task's output to a buffered stream may reach the descriptor only when the program closes the stream. These
 // functions report it while the task runs.
 #include <link.h>
-#include <sys/uio.h>
 
 #include <cstdarg>
 #include <cstdio>
@@ -144,33 +143,7 @@ struct FileBuffer : std::filebuf {
   static std::FILE* get_stream(std::filebuf& buffer) {
     return *reinterpret_cast<std::FILE**>(&(buffer.*&FileBuffer::_M_file));
   }
-  static void* get_virtual_table(std::filebuf& buffer) { return *reinterpret_cast<void**>(&buffer); }
 };
-
-/// The std::filebuf that has last written to each descriptor, and its virtual table. An entry outlives the object.
-DescriptorTable<std::filebuf*> file_buffers;
-DescriptorTable<void*> virtual_tables;
-
-/// Calls the hidden definition of the member function `Name`, which adds data to `buffer`.
-template <SymbolName Name, class Result, class... Arguments>
-Result add_to_file_buffer(std::filebuf* buffer, Arguments... arguments) {
-  static std::atomic<void*> address;
-  void* virtual_table = FileBuffer::get_virtual_table(*buffer);
-  if (address == nullptr) address = NextSymbol<Name>::get_address();
-  // The virtual table identifies the library even after a tail call.
-  if (address == nullptr) address = dlsym(find_library(Name.text.data(), virtual_table), Name.text.data());
-  std::FILE* stream = FileBuffer::get_stream(*buffer);
-  if (stream != nullptr && DescriptorTable<void*>::contains(stream->_fileno)) {
-    file_buffers[stream->_fileno].store(buffer, std::memory_order_relaxed);
-    virtual_tables[stream->_fileno].store(virtual_table, std::memory_order_relaxed);
-  }
-  // The next task may use or close a buffer while flush_file_buffer() writes it for the previous one.
-  const bool needs_lock = stream != nullptr && is_in_task();
-  if (needs_lock) flockfile(stream);
-  const Result result = reinterpret_cast<Result (*)(std::filebuf*, Arguments...)>(address.load())(buffer, arguments...);
-  if (needs_lock) funlockfile(stream);
-  return result;
-}
 
 /// A nested statement must not look up its unit, whose lock the outer statement may hold.
 [[gnu::tls_model("initial-exec")]] thread_local int fortran_write_depth = 0;
@@ -179,25 +152,6 @@ Result add_to_file_buffer(std::filebuf* buffer, Arguments... arguments) {
 
 void reprise::files::watch_task_writes(int descriptor, bool is_watched) {
   set_watched_writes(descriptor, is_watched ? WatchedWrites::all : WatchedWrites::none);
-}
-
-bool reprise::files::flush_file_buffer(std::FILE* stream) {
-  if (!DescriptorTable<void*>::contains(stream->_fileno)) return true;
-  std::filebuf* buffer = file_buffers[stream->_fileno];
-  // The object may have been destroyed, and its memory unmapped.
-  alignas(std::filebuf) std::array<char, sizeof(std::filebuf)> bytes{};
-  const iovec source{buffer, bytes.size()};
-  const iovec destination{bytes.data(), bytes.size()};
-  auto& copy = *reinterpret_cast<std::filebuf*>(bytes.data());
-  const bool is_owner = process_vm_readv(getpid(), &destination, 1, &source, 1, 0) == std::ssize(bytes) &&
-                        FileBuffer::get_virtual_table(copy) == virtual_tables[stream->_fileno] &&
-                        FileBuffer::get_stream(copy) == stream;
-  if (!is_owner) return true;
-  flockfile(stream);
-  errno = 0;  // It stays 0 if another task has just closed the buffer, which has then been written.
-  const bool is_written = buffer->pubsync() == 0 || errno == 0;
-  funlockfile(stream);
-  return is_written;
 }
 
 void reprise::files::report_task_write(int descriptor) {
@@ -386,17 +340,15 @@ void perror(const char* text) {
 
 /// Replaces std::filebuf::xsputn().
 std::streamsize reprise_write_file_buffer(std::filebuf* buffer, const char* text, std::streamsize size) {
+  static std::atomic<void*> address;
+  constexpr const char* symbol = "_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl";
+  if (address == nullptr) address = NextSymbol<"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl">::get_address();
+  // The virtual table identifies the library even after a tail call.
+  if (address == nullptr) address = dlsym(find_library(symbol, *reinterpret_cast<void**>(buffer)), symbol);
   check_stream(FileBuffer::get_stream(*buffer));
-  return add_to_file_buffer<"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl", std::streamsize>(buffer, text,
-                                                                                                      size);
+  return reinterpret_cast<decltype(&reprise_write_file_buffer)>(address.load())(buffer, text, size);
 }
 REPRISE_ALIAS(_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl, reprise_write_file_buffer);
-
-/// Replaces std::filebuf::overflow(), which the first put() calls.
-int reprise_overflow_file_buffer(std::filebuf* buffer, int character) {
-  return add_to_file_buffer<"_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi", int>(buffer, character);
-}
-REPRISE_ALIAS(_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi, reprise_overflow_file_buffer);
 
 void _gfortran_st_write(FortranStatement* statement) {
   const FortranLibrary library = find_fortran_library(__builtin_return_address(0));

@@ -1,25 +1,21 @@
 """Bug: On a shared file system, a checkpoint precedes the data that a library has buffered for an open output.
 
-Trigger: one machine, default options. A task writes to a `std::ofstream` that outlives it.
-After the next checkpoint, the program is killed. The control kills nothing.
+Trigger: A task leaves a C stream or a static `std::ofstream` open, which must stop the run in every mode.
+
+Control: The task closes it.
 """
 
-from harness.runs import LocalRun, format_outcome
+from harness.open_output import check_open_output
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
+MODES = ["--nodes 2", "--nodes 2 --output-location coordinator", "--nodes 2 --output-location local", "--sequential"]
+
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    outcomes = []
-    for command in ([scenario.build_program("open_output.cpp"), "ofstream"],):
-        run = LocalRun(scenario)
-        run.start_launcher(["--nodes", 2, "--checkpoint-interval", 1000], command)
-        run.wait_for_line("saved")
-        if not scenario.is_control:
-            run.kill_program(0)
-        outcomes.append(format_outcome(run, run.wait_for_exit(), run.read_files()))
-    expected = "status 0, {'report.txt': b'42\\n'}"
-    return set(outcomes) == {expected}, expected, str(outcomes)
+    program = scenario.build_program("open_output.cpp")
+    verdict = check_open_output(scenario, [program, "stream"], "report.txt")
+    return check_open_output(scenario, [program, "ofstream"], "report.txt", MODES) if verdict[0] else verdict
 
 
 run_scenario(check_scenario)

@@ -1,13 +1,13 @@
 """Bug: On a shared file system, a checkpoint precedes the data of an output that is open in NetCDF. The status is 0.
 
-Trigger: A task leaves the file open, and the program is killed after the next checkpoint.
+Trigger: A task leaves the file open, which must stop the run before that checkpoint.
 
-Control: Nothing is killed.
+Control: The task closes it.
 """
 
 from functools import partial
 
+from harness.open_output import check_open_dataset
 from harness.scenario import run_scenario
-from open_dataset_check import check_open_dataset
 
 run_scenario(partial(check_open_dataset, "netCDF4"))

@@ -1,6 +1,6 @@
 """Bug: On a shared file system, a checkpoint precedes the data of an output that its task has not closed.
 
-Trigger: one machine, default options. A task leaves a C stream, a Fortran unit or an unreachable Python file open.
+Trigger: one machine, default options. A task leaves a mapping, a Fortran unit or an unreachable Python file open.
 After the next checkpoint, the program is killed. The control kills nothing.
 """
 
@@ -12,7 +12,7 @@ from harness.verdict import Verdict
 def check_scenario(scenario: Scenario) -> Verdict:
     outcomes = []
     for command in (
-        [scenario.build_program("open_output.cpp"), "stream"],
+        [scenario.build_program("open_output.cpp"), "mapping"],
         [scenario.build_program("report.f90", "-g")],
         [PYTHON, scenario.copy_source("cycle.py")],
     ):

@@ -1,6 +1,7 @@
 """Bug: The runtime's flush of an open std::ofstream races with the task that closes it, and rows appear twice.
 
-Trigger: one machine, four workers, no fault. In the control, each task closes its own file.
+Trigger: one machine, four workers, no fault. The run must stop, and publish only complete files. In the control, each
+task closes its own file.
 """
 
 from harness.branching import select_files
@@ -16,6 +17,9 @@ def check_scenario(scenario: Scenario) -> Verdict:
     process = scenario.complete_run("--nodes 1 --workers 4", command, directory := scenario.create_directory("case"))
     files = select_files(read_tree(directory))
     actual = f"status {process.status}, {describe_difference(expected_files, files)} {select_error(process.error)}"
+    if not scenario.is_control:
+        is_refused = process.status == 1 and "it has not closed its output file 'report-" in process.error
+        return is_refused and files.items() <= expected_files.items(), "a stop and only complete files", actual
     return process.status == 0 and files == expected_files, "status 0 and 1000 rows in each file", actual
 
 
