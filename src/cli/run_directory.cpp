@@ -315,8 +315,6 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   if (options.is_resume) {
     storage::read_stored_states(get_system_disk(), run_directory, ids);  // Throws if the record may be unreadable.
     check_output_directories(options, ids);
-    std::ranges::move(files::lock_journals(get_journal_parent_directory(options), fs::current_path()),
-                      std::back_inserter(locks));
   }
   separate_hard_links(run_directory);
   for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {

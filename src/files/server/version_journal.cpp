@@ -6,12 +6,11 @@
 //   fence-EPOCH/     see RealFiles
 // Its home in the run directory also holds `location`, the paths of the working directory and of the home itself, in
 // `markers/` a symbolic link to each result of mark_directory(), in `former-directories/` the path of each earlier
-// working directory, `is-copy` once it has been used at another path, and `fork-name` after a fork.
+// working directory, `is-copy` once it has been used at another path, and `fork-name` if 0.5.0 has forked it.
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -50,12 +49,8 @@ constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
 /// Holds the file name of the home's journal in the working directory.
 constexpr const char* fork_record_name = "fork-name";
-/// In a journal in the working directory: a symbolic link to each copied home that has used it.
-constexpr const char* copy_links_name = "copies";
 constexpr const char* markers_name = "markers";
 constexpr const char* former_directories_name = "former-directories";
-/// The position at which a copy of the run directory has continued a journal that it shares with its original.
-constexpr const char* fork_note_name = "fork-position";
 constexpr const char* start_time_note_name = "start-time";
 
 /// Each checkpoint of `epoch` that follows this note also follows an fsync of the claim.
@@ -68,19 +63,14 @@ std::string get_move_note_name(const std::string& path, const std::string& moved
   return fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
 }
 
-/// The file that repeats the home's fork record, for nodes whose run directory lacks it. Its path is also the prefix of
-/// the forks that were made for this home.
-Path get_fork_pointer(const Path& home_directory, const Path& working_directory) {
-  const std::string& home = home_directory.native();
-  return working_directory / fmt::format("{}files-{:016x}", hidden_name_prefix, XXH3_64bits(home.data(), home.size()));
+Path get_link_path(const Path& home_directory, const Path& working_directory) {
+  if (Path name; std::ifstream(home_directory / fork_record_name) >> name) return working_directory / name.filename();
+  return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
 
-Path get_link_path(const Path& home_directory, const Path& working_directory) {
-  for (const Path& path : {home_directory / fork_record_name, get_fork_pointer(home_directory, working_directory)}) {
-    if (Path name; !belongs_to_other_user(path) && std::ifstream(path) >> name)
-      return working_directory / name.filename();
-  }
-  return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
+/// The file with the names of the journals that `--overwrite` has deleted beside `link`.
+Path get_deletion_list_path(const Path& link) {
+  return link.parent_path() / fmt::format("{}deleted-journals-{}", hidden_name_prefix, geteuid());
 }
 
 /// Where a journal was last used.
@@ -98,7 +88,14 @@ Location read_location(const Path& home_directory) {
 /// Whether `location` is that of another home, which still exists. Its links and markers are not this one's.
 bool is_location_of_original(const Location& location, const Path& home_directory) {
   std::error_code error;
-  return exists(location.home_directory, error) && !equivalent(location.home_directory, home_directory, error);
+  if (!exists(location.home_directory, error) || equivalent(location.home_directory, home_directory, error))
+    return false;
+  // Two mounts of one directory have different device numbers.
+  const std::string probe_name = fmt::format("probe-{:08x}", std::random_device()());
+  create_directory(home_directory / probe_name, error);
+  const bool is_same_directory = exists(location.home_directory / probe_name, error);
+  remove(home_directory / probe_name, error);
+  return !is_same_directory;
 }
 
 /// The agents of a machine may replace one path at the same time.
@@ -119,15 +116,7 @@ void update_location(const Path& home_directory, const Path& working_directory) 
   if (location.home_directory.empty() ? !location.working_directory.empty() && !is_same_case
                                       : location.home_directory != home_directory) {
     std::ofstream(home_directory / copy_flag_name).close();
-    if (is_location_of_original(location, home_directory)) {
-      remove_all(home_directory / markers_name, error);
-      // Without a fork, a journal that is in the working directory itself remains the original's.
-      if (is_same_case && !exists(home_directory / entries_name, error) &&
-          !get_link_path(home_directory, working_directory)
-               .native()
-               .starts_with(get_fork_pointer(home_directory, working_directory).native()))
-        return;
-    }
+    if (is_location_of_original(location, home_directory)) remove_all(home_directory / markers_name, error);
   }
   if (const std::string former = location.working_directory; !former.empty() && !is_same_case) {
     const Path directory = home_directory / former_directories_name;
@@ -139,6 +128,36 @@ void update_location(const Path& home_directory, const Path& working_directory) 
                [&](const Path& path) { std::ofstream(path) << working_directory << ' ' << home_directory; });
 }
 
+/// A journal that is in the working directory itself belongs to one run directory. Throws Error if that is another one
+/// than that of `home_directory`, or has been overwritten.
+void check_ownership(const Path& home_directory, const Path& working_directory) {
+  const Path link = get_link_path(home_directory, working_directory);
+  std::error_code error;
+  if (exists(home_directory / entries_name, error)) return;
+  std::ifstream deleted_names(get_deletion_list_path(link));
+  for (Path name; !exists(link / entries_name, error) && deleted_names >> name;) {
+    if (name != link.filename()) continue;
+    throw Error(
+        fmt::format("cannot resume: --overwrite of another copy of this run directory has deleted {}, which had "
+                    "the earlier versions of the run's files. Resume in a copy of the working directory from "
+                    "before that, or in a new one with the inputs",
+                    link.string()));
+  }
+  Location owner = read_location(home_directory);
+  if (owner.working_directory != working_directory || owner.home_directory == home_directory) return;
+  if (const std::string former = owner.home_directory; !is_location_of_original(owner, home_directory)) {
+    // The first of the copies of a moved or deleted run directory succeeds it.
+    const Path note = link / "notes" / fmt::format("successor-{:016x}", XXH3_64bits(former.data(), former.size()));
+    create_symlink(home_directory, note, error);
+    owner.home_directory = read_symlink(note, error);
+  }
+  if (!is_location_of_original(owner, home_directory)) return;
+  throw Error(
+      fmt::format("cannot resume a copy of {} in the same working directory, because {} belongs to that run "
+                  "directory. Copy the working directory too, or use --resume-from in the original",
+                  owner.home_directory.parent_path().parent_path().string(), link.string()));
+}
+
 /// Creation, unlike a look-up, is never answered from the cache of a network file system.
 void create_link(const Path& home_directory, const Path& working_directory) {
   update_location(home_directory, working_directory);
@@ -147,11 +166,6 @@ void create_link(const Path& home_directory, const Path& working_directory) {
   const bool has_entries = exists(home_directory / entries_name, error);
   if (!has_entries && !are_on_same_mount(home_directory / entries_name, link)) {
     mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
-    if (exists(home_directory / copy_flag_name, error) && !belongs_to_other_user(link)) {
-      create_directory(link / copy_links_name, error);
-      create_symlink(home_directory,
-                     link / copy_links_name / get_fork_pointer(home_directory, working_directory).filename(), error);
-    }
     return;
   }
   create_symlink(home_directory, link, error);
@@ -217,47 +231,6 @@ bool resembles_file(const std::string& path, const std::string& original_path) t
   return false;
 }
 
-/// Links the files as `cp -al` does. The writer of `source` may be running, and may remove files meanwhile.
-void duplicate_journal(const Path& source, const Path& destination) {
-  create_directory(destination, source);
-  // An entry follows the content that it names.
-  if (exists(source / entries_name) && exists(source / "notes")) {
-    fs::copy_file(source / entries_name, destination / entries_name);
-    sync_path(destination / entries_name);
-  }
-  for (const Path& path : list_paths(source)) {
-    const Path copy_path = destination / path.filename();
-    try {
-      if (is_directory(symlink_status(path))) {
-        duplicate_journal(path, copy_path);
-      } else if (!exists(copy_path)) {
-        link_or_copy_file(path, copy_path, path);
-      }
-    } catch (const std::system_error&) {
-      if (exists(symlink_status(path))) throw;
-    }
-  }
-  sync_path(destination);
-}
-
-/// Returns nothing if another process holds the lock. Its name depends on `directory`, since `cp -al` links it.
-std::optional<Descriptor> lock_journal(const std::string& directory) {
-  const std::string path = fmt::format("{}/lock-{:016x}", directory, XXH3_64bits(directory.data(), directory.size()));
-  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return std::nullopt;
-  return file;
-}
-
-/// Whether the journal of `home_directory` in `working_directory` is also that of a copy which still exists.
-bool is_used_by_copy(const Path& home_directory, const Path& working_directory) {
-  const Path link = get_link_path(home_directory, working_directory);
-  return std::ranges::any_of(list_paths(link / copy_links_name), [&](const Path& path) {
-    std::error_code error;
-    return exists(path, error) && !equivalent(path, home_directory, error) &&
-           get_link_path(read_symlink(path, error), working_directory) == link;
-  });
-}
-
 void remove_markers(const Path& home_directory) {
   std::error_code error;
   for (const Path& link : list_paths(home_directory / markers_name)) remove(read_symlink(link, error), error);
@@ -278,6 +251,7 @@ void VersionJournal::open_directory() {
   fs::create_directories(home_directory_.parent_path(), error);
   // The kept files may come from a private directory.
   if (mkdir(home_directory_.c_str(), 0700) == 0) remove_journals(home_directory_.parent_path(), home_directory_);
+  check_ownership(home_directory_, working_directory_);
   create_link(home_directory_, working_directory_);
   const Path link = get_link_path(home_directory_, working_directory_);
   directory_ = canonical(link, error);
@@ -584,8 +558,6 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   claimed_epoch_ = epoch;
   write_note(get_claim_note_name(epoch), 1);
   unsynced_paths_.insert(directory_ / entries_name);
-  if (is_location_of_original(read_location(home_directory_), home_directory_))
-    write_note(fork_note_name, start_position);
   for (const Path& path : list_paths(directory_)) {
     if (path.filename().string().starts_with("fence-")) remove_all(path);
   }
@@ -735,7 +707,6 @@ void VersionJournal::release_contents(std::span<const CheckpointKey> kept_checkp
   if (claimed_epoch_ == 0 || (expiring_versions_.empty() && other_versions_.empty())) return;
   read_new_entries({});
   if (writer_epoch_ != claimed_epoch_) return;
-  const std::optional<std::uint64_t> fork_position = read_note(fork_note_name);
   release_other_branches(kept_checkpoints);
   std::map<CheckpointKey, Branch> other_branches;
   for (const CheckpointKey kept : kept_checkpoints) {
@@ -754,8 +725,7 @@ void VersionJournal::release_contents(std::span<const CheckpointKey> kept_checkp
              (other == other_branches.end() ? kept.position <= expiry_position
                                             : other->second.get_epoch(version.version) == version.task_epoch);
     };
-    if (kept_checkpoints.front().position <= expiry_position || std::ranges::any_of(kept_checkpoints, needs_content) ||
-        (fork_position && needs_content({*fork_position})))
+    if (kept_checkpoints.front().position <= expiry_position || std::ranges::any_of(kept_checkpoints, needs_content))
       continue;
     const std::string content_path = get_content_path(version);
     version.content_name.clear();
@@ -768,31 +738,6 @@ std::function<void()> VersionJournal::prepare_sync() {
   return [paths = std::exchange(unsynced_paths_, {})] {
     for (const Path& path : paths) sync_path(path);
   };
-}
-
-std::vector<Descriptor> lock_journals(const Path& parent_directory, const Path& working_directory) {
-  std::vector<Descriptor> locks;
-  for (const Path& home_directory : list_paths(parent_directory)) {
-    const Path pointer = get_fork_pointer(home_directory, working_directory);
-    std::error_code ignored;
-    remove(pointer, ignored);  // An earlier run directory may have had this path.
-    Path source = get_link_path(home_directory, working_directory);
-    if (exists(home_directory / entries_name)) continue;
-    if (!are_on_same_mount(home_directory / entries_name, source)) mkdir(source.c_str(), 0700);
-    if (!is_directory(symlink_status(source)) || belongs_to_other_user(source)) continue;
-    std::optional<Descriptor> lock = lock_journal(source);
-    if (!lock) {
-      const Path fork_path = fmt::format("{}-{:08x}", pointer.string(), std::random_device()());
-      duplicate_journal(std::exchange(source, fork_path), fork_path);
-      sync_path(working_directory);
-      write_file_atomically(get_system_disk(), home_directory / fork_record_name, fork_path.filename().string());
-      lock = lock_journal(fork_path);
-    }
-    if (exists(home_directory / fork_record_name))
-      write_file_atomically(get_system_disk(), pointer, source.filename().string());
-    if (lock) locks.push_back(std::move(*lock));
-  }
-  return locks;
 }
 
 bool link_journals(const Path& parent_directory, const Path& working_directory) {
@@ -818,10 +763,13 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
       const Path link = get_link_path(home_directory, location.working_directory);
       const bool is_of_other_home =
           is_symlink(link, error) && exists(link, error) && !equivalent(link, home_directory, error);
-      if (!location.working_directory.empty() && !is_of_other_home &&
-          !is_used_by_copy(home_directory, location.working_directory))
-        remove_all(link, error);
-      remove(get_fork_pointer(home_directory, location.working_directory), error);
+      // A copy of this run directory would otherwise take the run's results for the files that it has found.
+      if (!is_symlink(link, error) && is_symlink(link / "notes" / usage_note_name, error)) {
+        const Descriptor list =
+            open_path(get_deletion_list_path(link), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0600);
+        check_system_call(dprintf(list.get(), "%s\n", link.filename().c_str()), "cannot record the deletion of", link);
+      }
+      if (!location.working_directory.empty() && !is_of_other_home) remove_all(link, error);
     }
     remove_all(home_directory, error);
   }
@@ -830,6 +778,7 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
 void unlink_journals(const Path& parent_directory, const Path& working_directory) {
   std::error_code error;
   for (const Path& home_directory : list_paths(parent_directory)) {
+    if (is_location_of_original(read_location(home_directory), home_directory)) continue;
     remove_markers(home_directory);
     const Path link = get_link_path(home_directory, working_directory);
     if (is_symlink(link, error) ? equivalent(link, home_directory, error)

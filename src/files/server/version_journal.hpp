@@ -204,9 +204,6 @@ class VersionJournal {
   std::map<std::uint64_t, std::string> linked_paths_;  ///< By inode.
 };
 
-/// A launcher calls this before a resume. The copies of a run directory share a journal that is in
-/// `working_directory`. If one of them holds its lock, the run of `parent_directory` continues with a fork of it.
-std::vector<Descriptor> lock_journals(const Path& parent_directory, const Path& working_directory);
 /// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.
 /// Returns whether a link was missing.
 bool link_journals(const Path& parent_directory, const Path& working_directory);

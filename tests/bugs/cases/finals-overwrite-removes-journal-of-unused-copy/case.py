@@ -1,14 +1,17 @@
 """Bug: `--overwrite` removes the journal of a copy of the run directory that has never been resumed.
 
 Trigger: The run directories are on another file system. The copy's extension repeats the rotations of summary.txt.
+It must be refused, and leave the files alone.
 
-Control: The original is not overwritten.
+Control: The original is deleted instead, so the copy succeeds it.
 """
+
+import shutil
 
 from harness.processes import Process, require, run_checked
 from harness.scenario import PYTHON, Scenario, run_scenario
-from harness.trees import read_text, write_tree
-from harness.verdict import Verdict, select_outcome
+from harness.trees import read_tree, write_tree
+from harness.verdict import Verdict
 
 INITIAL_FILES = {"summary.txt": "earlier results\n"}
 
@@ -26,11 +29,15 @@ def check_copy(scenario: Scenario) -> Verdict:
 
     require(run_member("original", 78).status == 0, "the first run failed")
     run_checked("cp", "-a", scratch_directory / "original", scratch_directory / "copy")
-    require(scenario.is_control or run_member("original", 3, "--overwrite").status == 0, "the second run failed")
+    if scenario.is_control:
+        shutil.rmtree(scratch_directory / "original")
+    else:
+        require(run_member("original", 3, "--overwrite").status == 0, "the second run failed")
+        expected_files = read_tree(".")
     extension = run_member("copy", 80, "--resume")
-    paths = [path for path, data in expected_files.items() if read_text(path) != data.decode()]
-    outcome = select_outcome(extension.status == 0 and not paths, extension.status == 1)
-    return outcome, "status 0 and the files of a direct run", f"status {extension.status}; {paths} differ"
+    is_refused = extension.status == 1 and "--overwrite of another copy of this run directory" in extension.error
+    is_right = (extension.status == 0 if scenario.is_control else is_refused) and read_tree(".") == expected_files
+    return is_right, f"a refusal and {expected_files}", f"{extension.describe_result()} and {read_tree('.')}"
 
 
 run_scenario(check_copy)

@@ -1,8 +1,8 @@
 """Bug: A resumed copy of the run directory deletes the file versions that the original's checkpoint needs.
 
 Trigger: the run directory is on another file system than the working directory, which then holds the earlier versions
-of files. Each step loads a store and saves it again. `cp -a run trial`; the copy runs further; `--resume` of the
-original. In the control, no copy runs.
+of files. Each step loads a store and saves it again. `cp -a run trial`; `--resume` of the copy, which must be
+refused, and of the original. In the control, no copy runs.
 """
 
 from harness.processes import require, run_checked
@@ -21,7 +21,8 @@ def run_steps(scenario: Scenario) -> Verdict:
     run_checked("cp", "-a", scratch / "run", scratch / "trial")
     if not scenario.is_control:
         trial = scenario.run_reprise(*options, scratch / "trial", "--resume", "--", program, 16)
-        require(trial.status == 0, f"the copy failed: {trial.describe_result()}")
+        is_refused = trial.status == 1 and "cannot resume a copy of" in trial.error
+        require(is_refused, f"the copy was not refused: {trial.describe_result()}")
     resumed = scenario.run_reprise(*options, scratch / "run", "--resume", "--", program, 8, timeout_seconds=20)
     outcome = select_outcome(resumed.result == (0, expected), resumed.status == 1)
     return outcome, f"status 0 and {expected!r}", resumed.describe_result()

@@ -2,7 +2,7 @@
 
 Trigger: no fault. The run directories are on another file system than the working directory, as with /scratch and
 /home. The original and its copy continue as two ensemble members, each with a log of its own. The control has the run
-directories on the file system of the working directory.
+directories on the file system of the working directory. Otherwise the copy must be refused.
 """
 
 from harness.processes import Process, require, run_checked, wait_until
@@ -28,12 +28,14 @@ def run_steps(scenario: Scenario) -> Verdict:
     original = start_member("original", 70, 1, "--resume-from", "spin-up")
     wait_until(lambda: "step 4 " in original.output, "step 4 of the original")
     copy = start_member("copy", 10, 2, "--resume-from", "spin-up").wait_for_exit()
-    require(copy.status == 0, f"the copy failed: {copy.describe_result()}")
+    is_refused = copy.result == (1, "") and f"cannot resume a copy of {scratch_directory}/original" in copy.error
+    require(copy.status == 0 if scenario.is_control else is_refused, f"the copy gave {copy.describe_result()}")
     original.wait_for_exit(40)
     logs = [read_text(f"member-{member}.log").splitlines() for member in (1, 2)]
     printed_rows = [process.output.replace("step ", "").splitlines() for process in (original, copy)]
     is_exact = original.status == 0 and logs == printed_rows
-    return is_exact, "status 0, and 67 and 7 rows", f"{[len(log) for log in logs]} rows, {original.describe_result()}"
+    actual = f"{[len(log) for log in logs]} rows, {original.describe_result()}"
+    return is_exact, "status 0, and the printed rows", actual
 
 
 run_scenario(run_steps)

@@ -1,6 +1,7 @@
 """Bug: Under `reprise node`, a run hangs once a copy of its run directory is resumed beside it.
 
 Trigger: The run directories are on another file system than their common working directory, so they share its journal.
+The copy must be refused.
 
 Control: They are on the file system of the working directory.
 """
@@ -30,8 +31,10 @@ def check_original(scenario: Scenario) -> Verdict:
     status = copy.poll(60)
     line_count = len(original.output.splitlines())
     has_progressed = poll_until(lambda: len(original.output.splitlines()) > line_count + 20, 15)
-    expected = "status 0 of the copy, and further steps of the original"
-    return status == 0 and has_progressed, expected, f"status {status}, and progress: {has_progressed}"
+    is_refused = status == 1 and "cannot resume a copy of" in copy.error
+    is_copy_right = status == 0 if scenario.is_control else is_refused
+    expected = "a refusal of the copy, and further steps of the original"
+    return is_copy_right and has_progressed, expected, f"status {status}, and progress: {has_progressed}"
 
 
 run_scenario(check_original)
