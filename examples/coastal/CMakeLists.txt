@@ -17,7 +17,10 @@ foreach(library mesh solver tracers io diagnostics)
   # These let square roots and comparisons vectorize, and change no result.
   target_compile_options(coastal_${library} PRIVATE -fno-math-errno -fno-trapping-math)
 endforeach()
-target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map absl::flat_hash_set PkgConfig::xxhash)
+target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map absl::flat_hash_set Boost::headers
+                                           PkgConfig::xxhash)
+# Boost.Geometry 1.74 includes deprecated headers of Boost itself.
+target_compile_definitions(coastal_mesh PRIVATE BOOST_ALLOW_DEPRECATED_HEADERS)
 target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map absl::strings absl::time Boost::headers
                                          ${udunits_library})
 target_include_directories(coastal_io SYSTEM PRIVATE ${udunits_include_directory})

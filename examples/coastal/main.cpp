@@ -2,12 +2,14 @@
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cmath>
 #include <cstdio>
 #include <exception>
 #include <map>
 #include <reprise/checked_input.hpp>
 #include <reprise/input_file.hpp>
+#include <set>
 #include <string>
 
 #include "common/record_reader.hpp"
@@ -30,6 +32,7 @@ struct Arguments {
   std::optional<std::string> mesh_path;
   mesh::FileOptions mesh_file;
   std::vector<std::string> forcing_paths;
+  std::vector<std::string> forcing_columns;
   io::ForcingFileOptions forcing_file;
   std::optional<std::string> saved_state_path;
   std::uint64_t step_count = 1100;
@@ -52,6 +55,25 @@ void add_choice(CLI::App& app, const std::string& name, T& value, const std::map
                 const std::string& description) {
   const auto select_choice = [&value, choices](const std::string& choice) { value = choices.at(choice); };
   app.add_option_function<std::string>(name, select_choice, description)->check(CLI::IsMember(choices));
+}
+
+/// Returns the option --forcing.
+CLI::Option* define_forcing_file_options(CLI::App& app, Arguments& arguments) {
+  auto* forcing = app.add_option("--forcing", arguments.forcing_paths,
+                                 "Table of times with boundary elevations, winds or discharges; repeatable");
+  app.add_option("--forcing-column", arguments.forcing_columns,
+                 "'TITLE=NAME (UNIT)' or 'TITLE=ignore' for a column of the forcing files, or FILE:TITLE for one file; "
+                 "repeatable")
+      ->needs(forcing);
+  add_choice(app, "--decimal-separator", arguments.forcing_file.decimal_separator, {{"point", '.'}, {"comma", ','}},
+             "Of forcing files whose numbers do not show it");
+  app.add_option("--time-zone", arguments.forcing_file.time_zone, "Of local times in forcing files (default: UTC)")
+      ->check([](const std::string& name) {
+        return io::is_complete_zone(name)
+                   ? ""
+                   : name + " is neither an offset such as UTC-5 nor a zone such as America/New_York";
+      });
+  return forcing;
 }
 
 void define_options(CLI::App& app, Arguments& arguments) {
@@ -77,15 +99,7 @@ void define_options(CLI::App& app, Arguments& arguments) {
   auto* tide = add_number("--tide-amplitude", model.forcing.tide_amplitude, 0, 10, "M2 amplitude in metres");
   auto* wind = add_number("--wind", model.forcing.wind, -100, 100, "Eastward and northward wind in m/s");
   wind->delimiter(',')->default_str("4,3");
-  app.add_option("--forcing", arguments.forcing_paths,
-                 "Table of times with boundary elevations, winds or discharges; repeatable")
-      ->excludes(tide, wind);
-  app.add_option("--time-zone", arguments.forcing_file.time_zone, "Of local times in forcing files (default: UTC)")
-      ->check([](const std::string& name) {
-        return io::is_complete_zone(name)
-                   ? ""
-                   : name + " is neither an offset such as UTC-5 nor a zone such as America/New_York";
-      });
+  define_forcing_file_options(app, arguments)->excludes(tide, wind);
   add_number("--maximum-forcing-gap", arguments.forcing_file.maximum_gap, 0, 1e12,
              "Longest time in seconds across which missing forcing values are interpolated");
   app.add_flag("--storm-surge", arguments.is_storm_surge,
@@ -196,12 +210,31 @@ mesh::MeshInput open_mesh(const Arguments& arguments) {
   return mesh::create_mesh_input(std::move(source));
 }
 
+/// Removes the values of --forcing-column that name a column of the file from `unmatched_columns`.
+io::ForcingFile read_forcing_file(const std::string& path, const Arguments& arguments,
+                                  std::set<std::string>& unmatched_columns) {
+  const std::string prefix = path + ':';
+  const auto has_prefix = [&](const std::string& text) { return text.starts_with(prefix); };
+  std::vector<std::string> texts = arguments.forcing_columns;
+  std::stable_partition(texts.begin(), texts.end(), has_prefix);  // The first override of a title applies.
+  io::ForcingFileOptions options = arguments.forcing_file;
+  for (const std::string& text : texts)
+    options.columns.push_back(io::parse_column_override(text.substr(has_prefix(text) ? prefix.size() : 0)));
+  io::ForcingFile file = io::parse_forcing(read_text_file(path), path, options);
+  for (std::size_t index = 0; index < texts.size(); ++index) {
+    const std::string& title = options.columns[index].title;
+    if (title == "*" || std::ranges::count(file.titles, title) != 0) unmatched_columns.erase(texts[index]);
+  }
+  return file;
+}
+
 void load_forcing(Arguments& arguments) {
   io::ForcingOptions& forcing = arguments.model.forcing;
   if (arguments.is_storm_surge && arguments.forcing_paths.empty()) forcing.series = {{io::create_surge_records()}};
   std::map<std::string, std::string> paths_by_quantity;
+  std::set<std::string> unmatched_columns(arguments.forcing_columns.begin(), arguments.forcing_columns.end());
   for (const std::string& path : arguments.forcing_paths) {
-    io::ForcingFile file = io::parse_forcing(read_text_file(path), path, arguments.forcing_file);
+    io::ForcingFile file = read_forcing_file(path, arguments, unmatched_columns);
     // The rows that the run has reached are arguments of its launches.
     reprise::accept_changed_input(path);
     if (!file.records[0].discharges.empty() && !forcing.discharges.empty())
@@ -213,6 +246,9 @@ void load_forcing(Arguments& arguments) {
     for (const std::string& warning : file.warnings) print_warning(fmt::format("{}: {}", path, warning));
     forcing.series.push_back(std::move(file));
   }
+  if (!unmatched_columns.empty())
+    throw InputError(
+        fmt::format("--forcing-column {:?} matches no title in the forcing files", *unmatched_columns.begin()));
 }
 
 /// Makes the checks of a run's set-up, except that discharges need not be given yet.

@@ -1,4 +1,5 @@
-reprise_add_test(coastal_input_test SOURCES mesh_reader_test.cpp geometry_test.cpp forcing_test.cpp leak_suppressions.cpp
+reprise_add_test(coastal_input_test SOURCES mesh_reader_test.cpp conformity_test.cpp geometry_test.cpp forcing_test.cpp
+                 forcing_columns_test.cpp leak_suppressions.cpp
                  LIBRARIES coastal_model LABEL sanitize)
 reprise_add_test(coastal_physics_test SOURCES physics_test.cpp structure_test.cpp LIBRARIES coastal_model)
 reprise_add_test(coastal_program_test SOURCES program_test.cpp LIBRARIES coastal_model PkgConfig::netcdf DEPENDS coastal)

@@ -169,6 +169,39 @@ TEST(CoastalProgram, ForcingFilesAreCombinedByDate) {
               HasSubstr("all.csv have the wind"));
 }
 
+TEST(CoastalProgram, OptionsNameTheColumnsOfEachForcingFile) {
+  const TemporaryDirectory directory;
+  const std::string tide_path = directory / "tide.csv";
+  write_file(tide_path, "Zeit;value\n0;0\n3.600;50\n");
+  write_file(directory / "wind.csv", "Zeit,value,v\n0,1,2\n3600,9,8\n");
+  write_file(directory / "all.csv", "time,level,u,v\n0,0,1,2\n3600,0.5,9,8\n");
+  const Arguments arguments{"--forcing",
+                            tide_path,
+                            "--forcing",
+                            directory / "wind.csv",
+                            "--decimal-separator=comma",
+                            "--forcing-column",
+                            "Zeit=time",
+                            "--forcing-column",
+                            "value=wind_x (m/s)",
+                            "--forcing-column",
+                            tide_path + ":value=elevation (cm)"};
+  EXPECT_EQ(compute_checksum(arguments), compute_checksum({"--forcing", directory / "all.csv"}));
+  EXPECT_THAT(run_coastal(concatenate(arguments, {"--forcing-column", "Pegel=ignore"})).standard_error,
+              HasSubstr("\"Pegel=ignore\" matches no title"));
+}
+
+TEST(CoastalProgram, SeamIsRefusedByARunAndByCheckMesh) {
+  const TemporaryDirectory directory;
+  write_file(directory / "fort.14",
+             "seam\n2 6\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 0 5\n5 900 900 5\n6 0 900 5\n1 3 1 2 3\n2 3 4 5 6\n");
+  for (const char* mode : {"--check-mesh", "--steps=1"}) {
+    const CommandResult result = run_coastal({"--mesh", directory / "fort.14", mode});
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr("line 10: the element touches the element on line 9"));
+  }
+}
+
 TEST(CoastalProgram, OnlyAUnitConversionNeedsADatabase) {
   const TemporaryDirectory directory;
   const Arguments command{"env",       "UDUNITS2_XML_PATH=absent", "TZDIR=absent",       get_program_path("coastal"),

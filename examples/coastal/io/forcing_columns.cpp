@@ -2,13 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <regex>
 #include <span>
 #include <string_view>
 #include <utility>
 
+#include "common/record_reader.hpp"
 #include "io/dates.hpp"
 
 namespace coastal::io {
@@ -17,25 +20,39 @@ namespace {
 using enum Quantity;
 
 constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view>>(
-    {{unused, "gust windgust sigma oori i f l r x quality type airtemp baro humidity visibility cycle residual"},
+    {{remark, "note notes remark remarks comment comments"},
+     {site,
+      "station stationid stationname stationnumber site siteid siteno sitename name id lat latitude lon long "
+      "longitude"},
+     {unused,
+      "ignore index unnamed0 cycle agencycd quality qualityflag qualitycode qc qcflag flag flags type sigma oori i f l "
+      "r x residual "
+      "gust gusts windgust windgusts gst gdr gtime wvht dpd apd mwd "
+      "temp temperature airtemp airtemperature watertemp watertemperature atmp wtmp sst t2m tair dewp dewpoint "
+      "pressure airpressure barometricpressure atmosphericpressure sealevelpressure baro bar pres ptdy slp mslp "
+      "humidity relativehumidity rh visibility vis rain rainfall precipitation cloudcover solarradiation "
+      "salinity conductivity oxygen dissolvedoxygen turbidity battery voltage batteryvoltage"},
      {unit, "unit units uom unitofmeasure unitsofmeasure unitofmeasurement"},
      {time_zone, "timezone tz tzcd utcoffset gmtoffset tzoffset"},
-     {time, "time t datetime timestamp elapsed elapsedtime modeltime"},
+     {time, "time t datetime timestamp elapsed elapsedtime modeltime validtime"},
      {date, "date"},
      {elevation,
-      "elevation elev eta zeta ssh wl level height tide tidelevel tideheight waterlevel sealevel surfaceelevation "
+      "elevation elev eta zeta ssh wl level tide tidelevel tideheight waterlevel sealevel surfaceelevation "
       "boundaryelevation waterelevation seasurfaceheight surge verified"},
      {preliminary_elevation, "preliminary"},
      {predicted_elevation, "prediction predicted"},
      {wind_x, "windx xwind windu uwind u u10 uwnd wx windeast eastwardwind"},
      {wind_y, "windy ywind windv vwind v v10 vwnd wy windnorth northwardwind"},
-     {wind_speed, "windspeed speed wspd"},
-     {wind_direction, "winddirection winddir direction dir wd wdir windfromdirection"},
+     {wind_speed, "windspeed windspeed10m speed wspd"},
+     {wind_direction, "winddirection winddirection10m winddir direction dir wd wdir windfromdirection"},
      {discharge, "discharge riverdischarge river streamflow inflow"}});
 
 constexpr auto date_part_names =
     std::to_array<std::string_view>({"yy yyyy yr year", "mm mo mon month", "dd da dy day", "hh h hr hrs hour hours",
                                      "mm mi mn min mins minute minutes", "ss sec secs second seconds"});
+
+/// The units of measurements that are no forcing.
+constexpr std::string_view other_units = "c degc f degf k hpa mb mbar pa kpa psu ppt pct percent v";
 
 Quantity find_quantity(const std::string& name) {
   const auto* found =
@@ -50,7 +67,6 @@ Quantity find_quantity(const std::string& name) {
 
 /// The USGS names a column SERIES_PARAMETER, or SERIES_PARAMETER_00003 for daily means.
 Column identify_usgs_column(const std::string& title) {
-  if (title == "datetime" || title == "tz_cd") return {title, find_quantity(normalize_name(title))};
   const std::vector<std::string> codes = absl::StrSplit(title, '_');
   if (codes.size() == 2 || (codes.size() == 3 && codes[2] == "00003")) {
     if (codes[1] == "00060") return {title, discharge, "ft3/s"};
@@ -60,27 +76,66 @@ Column identify_usgs_column(const std::string& title) {
   return {title, unused};
 }
 
+/// Returns the normalized name, or an empty string if `text` has a character that may change its meaning, as in "u*".
+std::string parse_name(const std::string& text) {
+  static const std::regex name(R"([A-Za-z]([A-Za-z0-9 _.:-]|/(?=[ A-Za-z]))*)");
+  return std::regex_match(text, name) ? normalize_name(text) : "";
+}
+
+std::size_t find_bracket(const std::string& title) { return std::min(title.find_first_of("(["), title.size()); }
+
+bool is_unit_of(Quantity quantity, const std::string& text) {
+  if (quantity == unused) return contains_word(other_units, normalize_name(text));
+  return ((quantity == time || quantity == date) && is_zone_name(text)) ||
+         (quantity >= time && find_unit_factor(get_dimension(quantity), text));
+}
+
 Column identify_column(const std::string& title) {
   constexpr std::size_t maximum_title_length = 100;
-  if (title.size() > maximum_title_length) return {title};
+  if (title.size() > maximum_title_length || !absl::ascii_isalpha(title[0])) return {title};
   if (title.size() == 8 && title.starts_with("ASLV")) return {title, elevation, "m"};  // A parameter code of the BODC.
-  const std::size_t bracket = std::min(title.find_first_of("(["), title.size());
-  const std::string name = normalize_name(title.substr(0, bracket));
+  // A number in brackets is a footnote mark, a code, a height or a factor.
+  static const std::regex bracketed_units(R"((\( *([^\d ()[\]][^()[\]]*)?\) *|\[ *([^\d ()[\]][^()[\]]*)?\] *)*)");
+  const std::size_t bracket = find_bracket(title);
+  if (!std::regex_match(title.substr(bracket), bracketed_units)) return {title};
+  const std::string name = parse_name(title.substr(0, bracket));
   const std::string unit_text = strip_unit(title.substr(bracket));
-  if (const Quantity quantity = find_quantity(name); quantity != unknown) return {title, quantity, unit_text};
-  if (name == "localtime") return {title, time, unit_text.empty() ? "local" : unit_text};
+  if (const Quantity quantity = find_quantity(name); quantity != unknown) return {title, quantity, unit_text, name};
+  if (name == "localtime") return {title, time, unit_text.empty() ? "local" : unit_text, name};
   if (contains_word("secs seconds mins minutes hours days", name))
-    return {title, time, strip_unit(name + ' ' + unit_text)};
+    return {title, time, strip_unit(name + ' ' + unit_text), name};
   for (std::size_t index = 1; index < bracket; ++index) {
     if (absl::ascii_isalnum(title[index - 1]) || !absl::ascii_isalpha(title[index])) continue;
-    const Quantity quantity = find_quantity(normalize_name(title.substr(0, index)));
+    const std::string prefix = parse_name(title.substr(0, title.find_last_not_of(" ,/", index - 1) + 1));
+    const Quantity quantity = find_quantity(prefix);
     const std::string suffix = strip_unit(title.substr(index));
-    if (((quantity == time || quantity == date) && is_zone_name(suffix)) ||
-        (quantity >= time && find_unit_factor(get_dimension(quantity), suffix))) {
-      return {title, quantity, suffix};
-    }
+    if (is_unit_of(quantity, suffix)) return {title, quantity, suffix, prefix};
   }
-  return {title, title.empty() ? unused : unknown};
+  return {title};
+}
+
+/// Finds the year, month and day, and the hour, minute and second that follow, by the titles `names`.
+void identify_date_parts(const std::vector<std::string>& names, std::vector<Column>& columns) {
+  for (std::size_t first = 0; first < names.size(); ++first) {
+    std::size_t count = 0;
+    while (count < date_part_names.size() && first + count < names.size() &&
+           contains_word(date_part_names[count], normalize_name(names[first + count]))) {
+      ++count;
+    }
+    for (std::size_t part = 0; count >= 3 && part < count; ++part) columns[first + part].quantity = date_part;
+  }
+}
+
+/// Without "max", "min" may be the minute.
+void identify_extremes(std::vector<Column>& columns) {
+  const auto find_column = [&](std::string_view name) {
+    return std::ranges::find_if(columns, [&](const Column& column) {
+      return column.quantity == unknown && normalize_name(column.title.substr(0, find_bracket(column.title))) == name;
+    });
+  };
+  const auto minimum = find_column("min");
+  const auto maximum = find_column("max");
+  if (minimum != columns.end() && maximum != columns.end()) minimum->quantity = maximum->quantity = unused;
 }
 
 }  // namespace
@@ -92,44 +147,65 @@ Dimension get_dimension(Quantity quantity) {
   return quantity >= elevation ? Dimension::length : Dimension::time;
 }
 
-std::vector<Column> identify_columns(const std::vector<std::string>& titles) {
-  std::vector<Column> columns(titles.size());
-  std::ranges::transform(titles, columns.begin(),
-                         std::ranges::count(titles, "agency_cd") != 0 ? identify_usgs_column : identify_column);
-  for (std::size_t first = 0; first < titles.size(); ++first) {
-    std::size_t count = 0;
-    while (count < date_part_names.size() && first + count < titles.size() &&
-           contains_word(date_part_names[count], normalize_name(titles[first + count]))) {
-      ++count;
+ColumnOverride parse_column_override(const std::string& text) {
+  const std::size_t separator = text.rfind('=');
+  if (separator == std::string::npos)
+    throw InputError(fmt::format("--forcing-column {:?} is not of the form TITLE=NAME (UNIT) or TITLE=ignore", text));
+  ColumnOverride result{std::string(absl::StripAsciiWhitespace(text.substr(0, separator))),
+                        std::string(absl::StripAsciiWhitespace(text.substr(separator + 1)))};
+  const auto throw_error = [&](std::string_view cause) {
+    throw InputError(fmt::format("--forcing-column {:?}: {}", text, cause));
+  };
+  if (result.title == "*" && result.replacement != "ignore") throw_error("the title * can only be ignored");
+  const Column column = identify_column(result.replacement);
+  const bool is_date_part = std::ranges::any_of(
+      date_part_names, [&](std::string_view names) { return contains_word(names, result.replacement); });
+  if (column.quantity == unknown && !is_date_part)
+    throw_error(fmt::format("unknown name {:?}; {}", result.replacement, expected_columns));
+  if (column.quantity > time && (column.unit.empty() || !is_unit_of(column.quantity, column.unit))) {
+    throw_error(
+        fmt::format("expected a unit in brackets that converts to {}", get_model_unit(get_dimension(column.quantity))));
+  }
+  return result;
+}
+
+std::vector<Column> identify_columns(const std::vector<std::string>& titles,
+                                     std::span<const ColumnOverride> overrides) {
+  const bool is_usgs = std::ranges::count(titles, "agency_cd") != 0;
+  std::vector<Column> columns;
+  std::vector<std::string> names = titles;
+  for (std::string& name : names) {
+    const std::string& title = titles[columns.size()];
+    const auto found = std::ranges::find(overrides, title, &ColumnOverride::title);
+    if (found == overrides.end()) {
+      columns.push_back(is_usgs && absl::ascii_isdigit(title[0]) ? identify_usgs_column(title)
+                                                                 : identify_column(title));
+      continue;
     }
-    for (std::size_t part = 0; count >= 3 && part < count; ++part) columns[first + part].quantity = date_part;
+    name = found->replacement;
+    const Column column = identify_column(name);
+    // A time without a unit keeps that of its title.
+    const std::string unit_text = column.unit.empty() ? strip_unit(title.substr(find_bracket(title))) : column.unit;
+    columns.push_back({.title = title, .quantity = column.quantity, .unit = unit_text, .is_overridden = true});
+  }
+  identify_date_parts(names, columns);
+  identify_extremes(columns);
+  if (std::ranges::count(overrides, "*", &ColumnOverride::title) != 0) {
+    for (Column& column : columns) column.quantity = column.quantity == unknown ? unused : column.quantity;
   }
   return columns;
 }
 
-bool is_clock_part(const Column& column) {
-  const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
-  return name == "hhmm" || std::ranges::any_of(std::span(date_part_names).subspan(3),
-                                               [&](std::string_view names) { return contains_word(names, name); });
-}
-
-bool is_unrelated_measurement(const Column& column) {
-  constexpr auto stems = std::to_array<std::string_view>(
-      {"temp",     "press",     "baro",    "humid",   "dew",   "gust",    "rain",   "precip",
-       "cloud",    "radiat",    "solar",   "visib",   "salin", "conduct", "oxygen", "turbid",
-       "latitude", "longitude", "station", "battery", "volt",  "quality", "flag"});
-  const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
-  const auto has_stem = [&](std::string_view stem) { return name.find(stem) != std::string::npos; };
-  if (std::ranges::any_of(std::array{"tid", "elev", "surge", "wl", "ssh", "zeta", "height", "barotrop"}, has_stem) ||
-      (has_stem("level") && !has_stem("press")))
-    return false;
-  return contains_word("id lat lon rh slp mslp sst t2m tair atmp wtmp pres qc", name) ||
-         std::ranges::any_of(stems, has_stem);
+std::string describe_unknown_columns(const std::vector<std::string>& titles) {
+  return fmt::format(
+      "unknown column {:?}; name each with --forcing-column '{}=NAME (UNIT)', or leave it out with "
+      "--forcing-column '{}=ignore'; {}",
+      fmt::join(titles, ", "), titles[0], titles.size() == 1 ? titles[0] : "*", expected_columns);
 }
 
 bool has_ambiguous_unit(const Column& column) {
   return column.unit.empty() &&
-         contains_word("waterlevel prediction predicted preliminary verified speed", normalize_name(column.title));
+         contains_word("waterlevel prediction predicted preliminary verified speed", column.name);
 }
 
 std::string strip_unit(std::string text) {

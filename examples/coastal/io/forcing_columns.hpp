@@ -1,7 +1,13 @@
-// The column names of a forcing file.
+// The column titles of a forcing file. A title is understood as a whole, or its column is `unknown`:
+//
+//     title = name | name separator unit | name { "(" unit ")" | "[" unit "]" }
+//
+// A name is in the tables of forcing_columns.cpp, whatever its case and separators. units.hpp has the grammar of a
+// unit. That of dates is their zone or format.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,9 +16,15 @@
 
 namespace coastal::io {
 
+inline constexpr std::string_view expected_columns =
+    "the columns are time, elevation and, optionally, wind_x and wind_y or wind_speed and wind_direction, and "
+    "discharge_1, discharge_2, ...";
+
 /// The values from `discharge` upwards stand for the first river, the second, and so on.
 enum class Quantity {
   unknown,
+  remark,  ///< Free text.
+  site,    ///< The identity or the position of a station.
   unused,  ///< Known to be no forcing, such as a quality flag or the air temperature.
   unit,
   time_zone,
@@ -36,15 +48,23 @@ struct Column {
   std::string title;  ///< As in the file.
   Quantity quantity = Quantity::unknown;
   std::string unit{};  ///< Empty if the file names none. For dates, their zone or format.
+  std::string name{};  ///< The name in `title`, normalized. Empty if an option or a provider's code gives the quantity.
+  bool is_overridden = false;
   std::vector<Entry> entries{};
 };
 
-/// Ignores case and punctuation. A unit is in brackets or is the last part of the name: "Level (ft)", "time_h".
-std::vector<Column> identify_columns(const std::vector<std::string>& titles);
-/// Whether the title of `column` names an hour, a minute or a second.
-bool is_clock_part(const Column& column);
-/// Whether the title of `column` names something that is no elevation and no wind, such as a temperature.
-bool is_unrelated_measurement(const Column& column);
+/// The value of --forcing-column.
+struct ColumnOverride {
+  std::string title;        ///< As in the file, or "*" for all unknown columns.
+  std::string replacement;  ///< A title that is understood, or "ignore".
+};
+/// Parses TITLE=REPLACEMENT. Throws InputError unless the replacement is understood and has a unit where it needs one.
+ColumnOverride parse_column_override(const std::string& text);
+
+std::vector<Column> identify_columns(const std::vector<std::string>& titles,
+                                     std::span<const ColumnOverride> overrides = {});
+/// Names the unknown columns `titles`, and the remedy.
+std::string describe_unknown_columns(const std::vector<std::string>& titles);
 /// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either metric or English units.
 bool has_ambiguous_unit(const Column& column);
 /// Removes the brackets and the blanks around a unit, and a placeholder such as "-".

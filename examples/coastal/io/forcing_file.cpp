@@ -31,12 +31,15 @@ class ForcingParser {
   ForcingParser(ForcingTable table, const ForcingFileOptions& options) : table_(std::move(table)), options_(options) {}
 
   ForcingFile parse_file() && {
+    for (const Column& column : table_.columns) file_.titles.push_back(column.title);
     select_columns(table_);
     std::vector<Entry> numbers;
     for (const Column& column : table_.columns)
       std::ranges::copy_if(column.entries, std::back_inserter(numbers), is_number, &Entry::text);
-    decimal_separator_ = find_decimal_separator(numbers);
-    fill_values_ = apply_notes(table_, options_.time_zone, decimal_separator_);
+    for (const char separator : {find_decimal_separator(numbers), options_.decimal_separator}) {
+      if (table_.decimal_separator == 0) table_.decimal_separator = separator;
+    }
+    fill_values_ = apply_notes(table_, options_.time_zone);
     read_times();
     file_.has_elevation = table_.find_column(elevation) != nullptr;
     if (file_.has_elevation)
@@ -53,21 +56,46 @@ class ForcingParser {
   [[nodiscard]] double get_factor(const Column& column, const std::string& unit_text) const {
     const std::optional<double> factor = find_unit_factor(get_dimension(column.quantity), unit_text);
     if (!factor) {
-      table_.throw_error(table_.header_line_number, "column {} has an unknown unit: {} does not convert to {}",
+      table_.throw_error(table_.header_line_number,
+                         "column {} has an unknown unit: {} does not convert to {}; name the unit with "
+                         "--forcing-column '{}=NAME (UNIT)'",
                          quote_text(column.title), quote_text(unit_text),
-                         get_model_unit(get_dimension(column.quantity)));
+                         get_model_unit(get_dimension(column.quantity)), column.title);
     }
     return *factor;
   }
 
+  [[noreturn]] void throw_ambiguous_number(const Column& column, const Entry& entry) const {
+    table_.throw_error(entry.line_number, "{} {} is ambiguous; {}", column.title, quote_text(entry.text),
+                       table_.decimal_separator == 0 ? "pass --decimal-separator point or comma"
+                                                     : "write one decimal separator throughout the file");
+  }
+
   [[nodiscard]] double parse_number(const Column& column, const Entry& entry) const {
-    const std::optional<double> value = parse_decimal(entry.text, decimal_separator_);
-    if (!value) {
-      table_.throw_error(entry.line_number, "{} {} {}", column.title, quote_text(entry.text),
-                         is_number(entry.text) ? "is ambiguous; write decimal points and no thousands separators"
-                                               : "is not a finite number");
+    const std::optional<double> value = parse_decimal(entry.text, table_.decimal_separator);
+    if (value) return *value;
+    if (is_number(entry.text)) throw_ambiguous_number(column, entry);
+    table_.throw_error(entry.line_number, "{} {} is not a finite number", column.title, quote_text(entry.text));
+  }
+
+  /// Refuses "1.250" if no number shows the decimal separator and 1250 is at most `maximum`. The exception is the fixed
+  /// format of a program: commas or blanks between fields, and a point in each value of `column` other than 0.
+  void refuse_ambiguous_points(const Column& column, double maximum) const {
+    if (table_.decimal_separator != 0) return;
+    const Entry* ambiguous_entry = nullptr;
+    bool is_fixed_format = table_.delimiter == ',' || table_.delimiter == ' ';
+    for (const Entry& entry : column.entries) {
+      const double magnitude = std::abs(parse_decimal(entry.text, ',').value_or(0));
+      if (std::ranges::count(fill_values_, parse_real(entry.text)) != 0) continue;
+      if (!has_digit_groups(entry.text, '.')) {
+        is_fixed_format &= magnitude == 0;
+      } else if (magnitude > maximum) {
+        return;
+      } else if (ambiguous_entry == nullptr) {
+        ambiguous_entry = &entry;
+      }
     }
-    return *value;
+    if (ambiguous_entry != nullptr && !is_fixed_format) throw_ambiguous_number(column, *ambiguous_entry);
   }
 
   /// The unit of a column of dates has their zone, and their format, such as "dd/mm/yyyy hh:mm".
@@ -116,6 +144,7 @@ class ForcingParser {
       if (origin.empty() || origin[0] < gregorian_calendar_start)
         table_.throw_error(entry.line_number, "the time origin {} is not a date after 1582", quote_text(entry.text));
     }
+    refuse_ambiguous_points(column, INFINITY);
     for (const Entry& entry : column.entries) times.push_back(parse_number(column, entry));
     refuse_serial_dates(column, times);
     const double factor =
@@ -160,6 +189,7 @@ class ForcingParser {
                       quantity == elevation ? "feet" : "knots", model_unit));
     }
     const double factor = get_factor(column, column.unit);
+    refuse_ambiguous_points(column, maximum / factor);
     std::vector<double> values;
     for (const Entry& entry : column.entries) {
       const bool is_placeholder = std::ranges::none_of(entry.text, absl::ascii_isdigit) || entry.text.starts_with('#');
@@ -256,14 +286,13 @@ class ForcingParser {
   const ForcingFileOptions& options_;
   std::vector<double> fill_values_;
   std::vector<double> speeds_;
-  char decimal_separator_ = 0;
   ForcingFile file_;
 };
 
 }  // namespace
 
 ForcingFile parse_forcing(std::string_view text, const std::string& name, const ForcingFileOptions& options) {
-  return ForcingParser(read_forcing_table(text, name), options).parse_file();
+  return ForcingParser(read_forcing_table(text, name, options.columns), options).parse_file();
 }
 
 }  // namespace coastal::io

@@ -308,14 +308,14 @@ class NoteReader {
 
 }  // namespace
 
-std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone, char decimal_separator) {
+std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone) {
   NoteReader reader(table, local_zone);
   for (const Entry& note : table.notes) reader.apply_declaration(note);
   std::vector<double> fill_values;
   bool needs_datum_warning = table.find_column(Quantity::elevation) != nullptr;
   for (const Entry& note : table.notes) {
     reader.refuse_mentions(note);
-    const std::vector<std::string> words = split_words(join_digits(note.text, decimal_separator));
+    const std::vector<std::string> words = split_words(join_digits(note.text, table.decimal_separator));
     const auto names_fill = [](const std::string& word) {
       return contains_word("missing missingvalue fill fillvalue nodata nodatavalue null", normalize_name(word));
     };

@@ -25,7 +25,6 @@ void apply_ndbc_conventions(ForcingTable& table) {
   years.unit = "UTC";
   for (Entry& year : years.entries) year.text.insert(0, year.text.size() == 2 ? "19" : "");
   for (Column& column : table.columns) {
-    if (column.quantity == unknown) column.quantity = unused;
     if (column.title != "TIDE") continue;
     if (column.unit.empty()) column.unit = "ft";
     const auto is_missing = [](const Entry& entry) { return entry.text == "MM" || parse_real(entry.text) == 99; };
@@ -35,6 +34,7 @@ void apply_ndbc_conventions(ForcingTable& table) {
 
 /// Zone codes are those of the United States. A daily mean belongs to the noon of the site's local day.
 void apply_usgs_conventions(ForcingTable& table) {
+  table.decimal_separator = '.';
   static const std::map<std::string, int> offsets{{"AST", -4}, {"EST", -5},  {"EDT", -4},  {"CST", -6},
                                                   {"CDT", -5}, {"MST", -7},  {"MDT", -6},  {"PST", -8},
                                                   {"PDT", -7}, {"AKST", -9}, {"AKDT", -8}, {"HST", -10}};
@@ -60,29 +60,16 @@ void apply_bodc_conventions(ForcingTable& table) {
   }
 }
 
-/// Refuses a column that would be ignored, but may hold a part of the time of day that the dates lack.
-void refuse_separate_clock_parts(ForcingTable& table) {
-  const auto part_count = std::ranges::count(table.columns, date_part, &Column::quantity);
-  const Column* times = table.find_column(time) != nullptr ? table.find_column(time) : table.find_column(date);
-  const bool has_clock = times != nullptr && times->entries[0].text.find(':') != std::string::npos;
-  if (has_clock || part_count == 6 || (part_count == 0 && is_number(times->entries[0].text))) return;
-  const auto is_count = [](const Entry& entry) {
-    return entry.text.size() <= 2 && std::ranges::all_of(entry.text, absl::ascii_isdigit);
-  };
-  const auto is_zero = [](const Entry& entry) { return parse_real(entry.text).value_or(0) == 0; };
-  Quantity previous_quantity = unknown;
+/// A column of text is no forcing, whatever its title. Neither is a first column without a title: a data frame's index.
+void refuse_unknown_columns(const ForcingTable& table) {
+  std::vector<std::string> titles;
   for (const Column& column : table.columns) {
-    const bool follows_parts = std::exchange(previous_quantity, column.quantity) == date_part && part_count < 5;
-    if (column.quantity != unknown || std::ranges::all_of(column.entries, is_zero)) continue;
-    const auto is_integer = [](const Entry& entry) { return entry.text.find_first_of(".,-") == std::string::npos; };
-    if ((is_clock_part(column) && std::ranges::all_of(column.entries, is_integer)) ||
-        (follows_parts && !is_unrelated_measurement(column) && std::ranges::all_of(column.entries, is_count))) {
-      table.throw_error(table.header_line_number,
-                        "column {} may be a part of the time; write the columns year, month, day, hour, minute, second "
-                        "in this order, or one of hh:mm, or remove the column",
-                        quote_text(column.title));
-    }
+    const bool is_index = &column == table.columns.data() && column.title.empty() &&
+                          std::ranges::all_of(column.entries, is_number, &Entry::text);
+    if (column.quantity == unknown && !is_index && std::ranges::any_of(column.entries, starts_with_digit, &Entry::text))
+      titles.push_back(column.title);
   }
+  if (!titles.empty()) table.throw_error(table.header_line_number, "{}", describe_unknown_columns(titles));
 }
 
 void join_date_parts(ForcingTable& table) {
@@ -155,20 +142,27 @@ void join_meridiem(ForcingTable& table) {
   }
 }
 
-/// A bare "height" is as often that of the waves or of an anemometer.
-void exclude_heights(ForcingTable& table) {
-  const auto is_level = [](const Column& column) {
-    return column.quantity >= elevation && column.quantity <= predicted_elevation;
+/// The table of a weather station has the station's own height under the same names as a water level.
+void refuse_station_elevation(ForcingTable& table) {
+  const Column* levels = table.find_column(elevation);
+  if (levels == nullptr || !contains_word("elevation elev level", levels->name)) return;
+  const std::string& first_text = levels->entries[0].text;
+  const bool is_constant =
+      std::ranges::count(levels->entries, first_text, &Entry::text) == std::ssize(levels->entries) &&
+      first_text.find_first_of("123456789") != std::string::npos;
+  const bool has_site = table.find_column(site) != nullptr;
+  const bool has_wind = table.find_column(wind_x) != nullptr || table.find_column(wind_speed) != nullptr;
+  const auto is_other_measurement = [](const Column& column) {
+    return column.quantity == unused && !column.name.empty();
   };
-  for (Column& column : table.columns) {
-    if (column.quantity != elevation || !normalize_name(column.title).starts_with("height")) continue;
-    column.quantity = unused;
-    if (std::ranges::any_of(table.columns, is_level)) continue;
-    table.throw_error(table.header_line_number,
-                      "column {} may be the height of the water, of waves or of an instrument; rename it to elevation, "
-                      "or remove it",
-                      quote_text(column.title));
-  }
+  const std::string message = fmt::format(
+      "column {0:?} may be the height of the station or the level of the water; pass --forcing-column '{0}=ignore' or "
+      "--forcing-column '{0}=elevation ({1})'",
+      levels->title, levels->unit.empty() ? "m" : levels->unit);
+  if ((has_site && (has_wind || is_constant)) ||
+      (is_constant && std::ranges::any_of(table.columns, is_other_measurement)))
+    table.throw_error(table.header_line_number, "{}", message);
+  if (is_constant && has_wind) table.warnings.push_back("the constant " + message);
 }
 
 /// Moves a column of zones into the times, and one of units into the notes.
@@ -191,9 +185,11 @@ void join_annotations(ForcingTable& table) {
 }
 
 /// CO-OPS replaces preliminary levels with verified ones some weeks later. Predictions count only without either.
+/// A surge is a part of the level, so it takes precedence over no other column.
 void select_elevation(ForcingTable& table) {
   Column* levels = table.find_column(elevation);
-  if (Column* preliminary = table.find_column(preliminary_elevation); levels != nullptr && preliminary != nullptr) {
+  if (Column* preliminary = table.find_column(preliminary_elevation);
+      levels != nullptr && levels->name != "surge" && preliminary != nullptr) {
     for (std::size_t row = 0; row < levels->entries.size(); ++row) {
       if (!is_number(levels->entries[row].text) && levels->unit == preliminary->unit) {
         levels->entries[row] = preliminary->entries[row];
@@ -202,7 +198,8 @@ void select_elevation(ForcingTable& table) {
     }
   }
   for (const Quantity substitute : {preliminary_elevation, predicted_elevation}) {
-    const Quantity quantity = table.find_column(elevation) == nullptr ? elevation : unused;
+    const Column* selected = table.find_column(elevation);
+    const Quantity quantity = selected == nullptr || selected->name == "surge" ? elevation : unused;
     for (Column& column : table.columns) column.quantity = column.quantity == substitute ? quantity : column.quantity;
   }
 }
@@ -210,6 +207,13 @@ void select_elevation(ForcingTable& table) {
 /// CO-OPS repeats the direction as a compass point. Components take precedence over speed and direction.
 void select_wind(ForcingTable& table) {
   const bool has_components = table.find_column(wind_x) != nullptr && table.find_column(wind_y) != nullptr;
+  const Column* speeds = table.find_column(wind_speed);
+  if (has_components && table.find_column(wind_x)->name == "u" && speeds != nullptr && speeds->name != "speed") {
+    table.throw_error(
+        table.header_line_number,
+        "beside column {:?}, column {:?} may be a current; leave out one pair with --forcing-column 'TITLE=ignore'",
+        speeds->title, table.find_column(wind_x)->title);
+  }
   const bool is_repeated = std::ranges::count(table.columns, wind_direction, &Column::quantity) > 1;
   for (Column& column : table.columns) {
     if (column.quantity != wind_speed && column.quantity != wind_direction) continue;
@@ -218,18 +222,11 @@ void select_wind(ForcingTable& table) {
   }
 }
 
-/// An unknown column of numbers is refused where it may be the misspelled name of an absent one.
 void remove_other_columns(ForcingTable& table) {
-  const bool has_wind = table.find_column(wind_x) != nullptr || table.find_column(wind_speed) != nullptr;
-  const bool has_elevation = table.find_column(elevation) != nullptr;
   std::vector<std::string> titles;
   for (const Column& column : table.columns) {
-    const bool is_wind = absl::AsciiStrToLower(column.title).find("wind") != std::string::npos;
-    if (column.quantity == unknown && has_number(column) &&
-        (is_wind ? !has_wind : !has_elevation && !is_unrelated_measurement(column)))
-      table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
     // A word may be the unit or the zone of another column. A single letter is a flag.
-    if (column.quantity == unknown && !column.entries.empty() && !has_number(column)) {
+    if (column.quantity <= remark && !column.entries.empty() && !has_number(column)) {
       const Entry& first = column.entries.front();
       if (first.text.size() > 1 && first.text.find(' ') == std::string::npos) table.notes.push_back(first);
     }
@@ -246,20 +243,21 @@ void select_columns(ForcingTable& table) {
   if (has_title(table, "agency_cd")) apply_usgs_conventions(table);
   if (const Column* levels = table.find_column(elevation); levels != nullptr && levels->title.starts_with("ASLV"))
     apply_bodc_conventions(table);
-  refuse_separate_clock_parts(table);
+  refuse_unknown_columns(table);
+  refuse_station_elevation(table);
   join_date_parts(table);
   join_date_and_time(table);
   if (Column* other_dates = table.find_column(date)) other_dates->quantity = time;
   join_meridiem(table);
   join_annotations(table);
-  exclude_heights(table);
   select_elevation(table);
   select_wind(table);
   remove_other_columns(table);
   std::ranges::stable_sort(table.columns, {}, &Column::quantity);
   if (const auto pair = std::ranges::adjacent_find(table.columns, {}, &Column::quantity); pair != table.columns.end()) {
-    table.throw_error(table.header_line_number, "columns {} and {} hold the same quantity", quote_text(pair[0].title),
-                      quote_text(pair[1].title));
+    table.throw_error(table.header_line_number,
+                      "columns {} and {} hold the same quantity; leave out one with --forcing-column 'TITLE=ignore'",
+                      quote_text(pair[0].title), quote_text(pair[1].title));
   }
   const auto has_column = [&](Quantity quantity) { return table.find_column(quantity) != nullptr; };
   if (has_column(wind_x) != has_column(wind_y) || has_column(wind_speed) != has_column(wind_direction))

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace coastal::io {
@@ -12,7 +13,10 @@ using enum Quantity;
 
 /// A comment starts the line or follows a blank, so that a spreadsheet's #N/A is a value.
 std::size_t find_comment(const std::string& line) {
-  if (line.starts_with('#') || line.starts_with('!')) return 0;
+  const auto starts_line = [&](const char* value) { return line.starts_with(value); };
+  const bool has_error_value =
+      std::ranges::any_of(std::array{"#N/A", "#DIV/0!", "#VALUE!", "#REF!", "#NUM!", "#NAME?"}, starts_line);
+  if ((line.starts_with('#') && !has_error_value) || line.starts_with('!')) return 0;
   const std::size_t last_quote = line.rfind('"');
   const std::size_t begin = last_quote == std::string::npos ? 0 : last_quote;
   return std::min({line.find(" #", begin), line.find(" !", begin), line.size()});
@@ -44,11 +48,6 @@ std::vector<std::string> split_titles(const std::string& line, char delimiter) {
   return titles;
 }
 
-bool starts_with_digit(const std::string& text) {
-  const std::size_t index = text.find_first_not_of("+-.");
-  return index != std::string::npos && absl::ascii_isdigit(text[index]);
-}
-
 /// The second header row of the USGS, such as "5s 20d 14n", or that of the BODC.
 bool is_format_row(const std::vector<std::string>& fields) {
   const auto is_width_and_type = [](const std::string& field) {
@@ -61,14 +60,15 @@ bool is_format_row(const std::vector<std::string>& fields) {
 
 class TableReader {
  public:
-  TableReader(std::string_view text, const std::string& name)
-      : lines_(join_quoted_lines(split_lines(text, name))), table_{name} {}
+  TableReader(std::string_view text, const std::string& name, std::span<const ColumnOverride> overrides)
+      : lines_(join_quoted_lines(split_lines(text, name))), overrides_(overrides), table_{name} {}
 
   ForcingTable read_table() && {
     std::size_t index = 0;
     for (; !find_columns(index); ++index) {
-      if (index + 1 == lines_.size())
-        table_.throw_error(1, "found neither a header nor a row of numbers; {}", expected_columns);
+      if (index + 1 < lines_.size()) continue;
+      refuse_unknown_header(lines_.size());
+      table_.throw_error(1, "found neither a header nor a row of numbers; {}", expected_columns);
     }
     const std::size_t first_row = table_.header_line_number;
     for (index = 0; index < lines_.size(); ++index) {
@@ -83,10 +83,48 @@ class TableReader {
     }
     if (const std::size_t row_count = table_.columns[0].entries.size(); row_count < 2)
       table_.throw_error(lines_.size(), "expected at least 2 records, found {}", row_count);
+    if (has_header_ && delimiter_ == ',') refuse_split_numbers();
+    table_.delimiter = delimiter_;
     return std::move(table_);
   }
 
  private:
+  /// Returns no columns for blanks if the line `index` has another delimiter.
+  [[nodiscard]] std::vector<Column> identify_header(std::size_t index, char delimiter) const {
+    const std::vector<std::string> titles = split_titles(lines_[index], delimiter);
+    const auto has_delimiter = [](const std::string& title) {
+      const std::size_t offset = title.find_first_of(",;|");
+      return offset < title.find_first_of("([") || (offset != std::string::npos && offset > title.find_last_of(")]"));
+    };
+    if (delimiter == ' ' && std::ranges::any_of(titles, has_delimiter)) return {};
+    return identify_columns(titles, overrides_);
+  }
+
+  /// No header was understood. Names the unknown titles of the first line before `end_index` that has as many fields as
+  /// a row of values in the two lines below it.
+  void refuse_unknown_header(std::size_t end_index) const {
+    for (std::size_t index = 0; index < end_index; ++index) {
+      for (const char delimiter : delimiters) {
+        const std::vector<Column> columns = identify_header(index, delimiter);
+        const auto is_row = [&](const std::string& line) {
+          const std::vector<std::string> values = split_values(line, delimiter);
+          return values.size() == columns.size() && std::ranges::any_of(values, is_number);
+        };
+        if (columns.size() < 2 || std::ranges::any_of(columns, starts_with_digit, &Column::title) ||
+            std::ranges::none_of(
+                std::span(lines_).subspan(index + 1, std::min<std::size_t>(2, lines_.size() - index - 1)), is_row))
+          continue;
+        std::vector<std::string> titles;
+        for (const Column& column : columns) {
+          if (column.quantity == unknown) titles.push_back(column.title);
+        }
+        if (titles.empty()) continue;
+        table_.throw_error(index + 1, "{} is neither a header nor a row of numbers: {}", quote_text(lines_[index]),
+                           describe_unknown_columns(titles));
+      }
+    }
+  }
+
   /// A header names the time and another quantity. Returns false while a later line may still be the header.
   bool find_columns(std::size_t index) {
     for (const char delimiter : delimiters) {
@@ -97,7 +135,7 @@ class TableReader {
         if (!has_header_) assume_column_order(index, values.size());
         return true;
       }
-      std::vector<Column> columns = identify_columns(split_titles(lines_[index], delimiter));
+      std::vector<Column> columns = identify_header(index, delimiter);
       const auto is_time = [](Quantity quantity) { return quantity >= date_part && quantity <= time; };
       if (std::ranges::none_of(columns, is_time, &Column::quantity) ||
           std::ranges::max(columns, {}, &Column::quantity).quantity <= time) {
@@ -114,6 +152,7 @@ class TableReader {
 
   /// The first row of numbers has the index `first_index`, and no header precedes it.
   void assume_column_order(std::size_t first_index, std::size_t column_count) {
+    refuse_unknown_header(first_index);
     bool has_title = false;
     for (std::size_t index = 0; index < first_index; ++index) {
       const std::vector<std::string> titles = split_titles(lines_[index], delimiter_);
@@ -130,8 +169,9 @@ class TableReader {
     if (has_title)
       table_.warnings.emplace_back(
           "no line names the columns, so the first two are read as time (s) and elevation (m)");
-    table_.columns = identify_columns({"time", "elevation", "wind_x", "wind_y"});
+    table_.columns = identify_columns({"time", "elevation", "wind_x", "wind_y"}, overrides_);
     table_.columns.resize(column_count);
+    if (table_.columns[0].quantity != time) table_.throw_error(first_index + 1, "the first column must be the time");
     table_.header_line_number = first_index;
   }
 
@@ -165,6 +205,7 @@ class TableReader {
     if (text.empty() || column.quantity < date) return;
     if (!column.unit.empty() && column.unit != text) {
       const std::optional<double> factor = find_unit_factor(get_dimension(column.quantity), text);
+      if (!factor && column.is_overridden) return;
       if (!factor || factor != find_unit_factor(get_dimension(column.quantity), column.unit))
         table_.throw_error(line_number, "the unit {} contradicts column {}", quote_text(text),
                            quote_text(column.title));
@@ -181,12 +222,34 @@ class TableReader {
       table_.throw_error(index + 1, "expected {} columns, found {}", column_count, fields.size());
     fields.resize(column_count);
     for (std::size_t column = 0; column < column_count; ++column) {
-      if (column == 0 || table_.columns[column].quantity != unused || table_.columns[column].title.empty())
+      if (column == 0 || table_.columns[column].quantity != unused)
         table_.columns[column].entries.push_back({index + 1, std::move(fields[column])});
     }
   }
 
+  /// An unquoted comma in a number shifts digits into the last column, which goes unnoticed if that is empty and
+  /// ignored. The row then has more fields than both the header and another row.
+  void refuse_split_numbers() const {
+    if (table_.columns.back().quantity > unused) return;
+    const auto split_row = [&](std::size_t line_number) {
+      const std::string& line = lines_[line_number - 1];
+      return split_fields(line.substr(0, find_comment(line)) + ",end", ',');  // Keeps empty fields at the end.
+    };
+    std::size_t field_count = SIZE_MAX;
+    for (const Entry& entry : table_.columns[0].entries)
+      field_count = std::min(field_count, split_row(entry.line_number).size());
+    field_count = std::max(field_count, table_.columns.size() + 1);
+    for (const Entry& entry : table_.columns[0].entries) {
+      const std::vector<std::string> fields = split_row(entry.line_number);
+      if (fields.size() > field_count && is_number(fields[table_.columns.size() - 1])) {
+        table_.throw_error(entry.line_number, "expected {} columns, found {}; quote a number that contains a comma",
+                           field_count - 1, fields.size() - 1);
+      }
+    }
+  }
+
   std::vector<std::string> lines_;
+  std::span<const ColumnOverride> overrides_;
   std::vector<std::string> header_lines_;
   bool has_header_ = false;
   char delimiter_ = ',';
@@ -200,8 +263,9 @@ Column* ForcingTable::find_column(Quantity quantity) {
   return found == columns.end() ? nullptr : &*found;
 }
 
-ForcingTable read_forcing_table(std::string_view text, const std::string& name) {
-  return TableReader(text, name).read_table();
+ForcingTable read_forcing_table(std::string_view text, const std::string& name,
+                                std::span<const ColumnOverride> overrides) {
+  return TableReader(text, name, overrides).read_table();
 }
 
 }  // namespace coastal::io

@@ -12,13 +12,11 @@
 
 namespace coastal::io {
 
-inline constexpr std::string_view expected_columns =
-    "the columns are time, elevation and, optionally, wind_x and wind_y or wind_speed and wind_direction, and "
-    "discharge_1, discharge_2, ...";
-
 struct ForcingTable {
   std::string name;
   std::size_t header_line_number = 0;
+  char delimiter = ',';
+  char decimal_separator = 0;     ///< 0 if it is not known.
   std::vector<Column> columns{};  ///< A column that is used has an entry for each of at least two rows.
   std::vector<Entry> notes{};     ///< Title rows and comments.
   std::vector<std::string> warnings{};
@@ -37,11 +35,12 @@ struct ForcingTable {
 
 /// Finds the header and splits the rows. Without a header, the columns are time, elevation and, optionally, two wind
 /// components.
-ForcingTable read_forcing_table(std::string_view text, const std::string& name);
+ForcingTable read_forcing_table(std::string_view text, const std::string& name,
+                                std::span<const ColumnOverride> overrides);
 /// Applies the conventions of data providers. Leaves one column for the time, and one for each quantity of the forcing.
 void select_columns(ForcingTable& table);
 /// Gives the columns the units and the time zone that the notes declare, and returns the declared fill values. Refuses
 /// a note that mentions a unit or a zone other than the default that would apply.
-std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone, char decimal_separator);
+std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone);
 
 }  // namespace coastal::io

@@ -14,15 +14,6 @@
 namespace coastal::io {
 namespace {
 
-/// Whether `separator` divides the integer part of `text` into groups of three digits.
-bool has_digit_groups(const std::string& text, char separator) {
-  const std::size_t begin = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
-  const std::string integer = text.substr(begin, text.find(separator == ',' ? '.' : ',') - begin);
-  const std::vector<std::string> groups = absl::StrSplit(integer, separator);
-  return groups.size() > 1 && !groups[0].empty() && groups[0].size() <= 3 && groups[0][0] != '0' &&
-         std::all_of(groups.begin() + 1, groups.end(), [](const std::string& group) { return group.size() == 3; });
-}
-
 bool is_delimiter(char character) { return character == ',' || character == ';' || character == '\t'; }
 
 /// Returns the offset of the next quotation mark that is not doubled.
@@ -71,9 +62,9 @@ std::vector<std::string> join_quoted_lines(std::vector<std::string> lines) {
 }
 
 std::vector<std::string> split_lines(std::string_view text, const std::string& file_name) {
-  const std::string normalized =
-      absl::StrReplaceAll(std::string(remove_byte_order_mark(text, file_name)),
-                          {{"\r\n", "\n"}, {"\r", "\n"}, {"\x1a", ""}, {"\u00a0", " "}, {"\u2212", "-"}});
+  const std::string normalized = absl::StrReplaceAll(
+      std::string(remove_byte_order_mark(text, file_name)),
+      {{"\r\n", "\n"}, {"\r", "\n"}, {"\x1a", ""}, {"\u00a0", " "}, {"\u2212", "-"}, {"\uff08", "("}, {"\uff09", ")"}});
   return absl::StrSplit(normalized, '\n');
 }
 
@@ -85,6 +76,21 @@ std::vector<std::string> split_fields(const std::string& line, char delimiter) {
   }
   while (!fields.empty() && fields.back().empty()) fields.pop_back();
   return fields;
+}
+
+bool has_digit_groups(const std::string& text, char separator) {
+  const std::size_t begin = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
+  const std::string integer = text.substr(begin, text.find(separator == ',' ? '.' : ',') - begin);
+  const std::vector<std::string> groups = absl::StrSplit(integer, separator);
+  return groups.size() > 1 && !groups[0].empty() && groups[0].size() <= 3 && groups[0][0] != '0' &&
+         std::all_of(groups.begin() + 1, groups.end(), [](const std::string& group) {
+           return group.size() == 3 && std::ranges::all_of(group, absl::ascii_isdigit);
+         });
+}
+
+bool starts_with_digit(const std::string& text) {
+  const std::size_t index = text.find_first_not_of("+-.");
+  return index != std::string::npos && absl::ascii_isdigit(text[index]);
 }
 
 char find_decimal_separator(std::span<const Entry> entries) {

@@ -26,6 +26,10 @@ std::vector<std::string> join_quoted_lines(std::vector<std::string> lines);
 /// Removes quotes, blanks around fields, and empty fields at the end.
 std::vector<std::string> split_fields(const std::string& line, char delimiter);
 
+/// Whether `separator` divides the integer part of `text` into groups of three digits.
+bool has_digit_groups(const std::string& text, char separator);
+/// A sign or a decimal point may precede the digit.
+bool starts_with_digit(const std::string& text);
 /// Returns ',' or '.' if one of `entries` can only be read with that decimal separator, and 0 otherwise.
 char find_decimal_separator(std::span<const Entry> entries);
 /// Accepts Fortran exponents, and thousands separators unless `decimal_separator` is 0.

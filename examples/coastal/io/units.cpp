@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <udunits2.h>
@@ -10,6 +11,7 @@
 #include <array>
 #include <memory>
 #include <mutex>
+#include <regex>
 
 #include "common/record_reader.hpp"
 #include "io/table.hpp"
@@ -76,7 +78,14 @@ std::optional<double> find_unit_factor(Dimension dimension, const std::string& u
         !absl::StrContains(unit, '/'))
       return find_unit_factor(dimension, alias.unit);
   }
-  const std::string text = join_unit_words(unit);
+  const std::string text = absl::StrReplaceAll(
+      join_unit_words(unit),
+      {{"\u00b3", "3"}, {"\u207b\u00b9", "-1"}, {"\u00b7", " "}, {"\u00b0", "degree"}, {"**", ""}, {"^", ""}});
+  // UDUNITS would also accept a product with any number or dimensionless unit.
+  static const std::regex symbol("[A-Za-z_]+");
+  static const std::regex rate("[A-Za-z_]+3?( ?/ ?[A-Za-z]+|[ .*][A-Za-z]+-1)?");
+  const bool is_rate = dimension == Dimension::speed || dimension == Dimension::discharge;
+  if (!std::regex_match(text, is_rate ? rate : symbol)) return std::nullopt;
   const std::optional<double> factor = convert_unit(text, target);
   return factor ? factor : convert_unit(absl::AsciiStrToLower(text), target);
 }

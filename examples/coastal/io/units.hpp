@@ -1,3 +1,6 @@
+// The units of a forcing file. No number is part of a unit, other than these exponents:
+//
+//     unit = symbol [ "3" ] [ "/" symbol | " " symbol "-1" ]
 #pragma once
 
 #include <optional>

@@ -9,13 +9,15 @@
 #include <utility>
 
 #include "common/record_reader.hpp"
+#include "mesh/conformity.hpp"
 #include "mesh/triangles.hpp"
 
 namespace coastal::mesh {
 namespace {
 
-/// A triangle whose height is below this fraction of its longest side is degenerate.
-constexpr double minimum_aspect_ratio = 1e-9;
+/// A triangle whose height is below this fraction of its longest side is degenerate. Rounding, and the
+/// curvature of a parallel, give collinear nodes a small height.
+constexpr double minimum_aspect_ratio = 1e-4;
 
 /// The sides of all triangles, grouped by edge. A hash table would take four times the memory.
 class SideIndex {
@@ -89,6 +91,7 @@ class Connector {
       throw;
     }
     SideIndex sides = join_sides();
+    if (source_.is_from_file) check_conformity(mesh_, surface_, line_numbers_, source_);
     for (const SourceSegment& segment : source_.open_segments) mark_open_segment(sides, segment);
     std::erase_if(source_.structure_segments, [](const SourceSegment& segment) { return segment.nodes.empty(); });
     std::stable_partition(
@@ -103,8 +106,6 @@ class Connector {
   }
 
  private:
-  using Edge = std::pair<std::uint32_t, std::uint32_t>;  ///< The lower node and the higher one.
-
   void add_elements() {
     std::size_t triangle_count = 0;
     for (const SourceElement& element : source_.elements) triangle_count += element.node_count - 2;
@@ -146,7 +147,9 @@ class Connector {
     const double side_length =
         std::max(surface_.compute_distance(corners[0], corners[1]), surface_.compute_distance(corners[0], corners[2]));
     if (2 * std::abs(area) <= minimum_aspect_ratio * side_length * side_length) {
-      throw InputError(source_.name, line_number, "the element has zero area");
+      throw InputError(source_.name, line_number,
+                       "the element has zero area, or nearly so; merge its coincident nodes, or remove it and split "
+                       "its neighbour at the middle node");
     }
     if (area < 0) std::swap(nodes[1], nodes[2]);
     mesh_.corners.push_back(nodes);
@@ -172,7 +175,8 @@ class Connector {
     }
     if (first_overlap != no_overlap) {
       throw InputError(source_.name, line_numbers_[first_overlap.first / 3],
-                       fmt::format("the element overlaps the element on line {}, with which it shares an edge",
+                       fmt::format("the element overlaps the element on line {}, with which it shares an edge; remove "
+                                   "one of the elements, or correct their nodes",
                                    line_numbers_[first_overlap.second / 3]));
     }
     return sides;

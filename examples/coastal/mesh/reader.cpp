@@ -18,7 +18,10 @@ constexpr double maximum_weir_coefficient = 10;
 
 class MeshParser {
  public:
-  MeshParser(std::istream& input, const std::string& name) : reader_(input, name) { mesh_.name = name; }
+  MeshParser(std::istream& input, const std::string& name) : reader_(input, name) {
+    mesh_.name = name;
+    mesh_.is_from_file = true;
+  }
 
   SourceMesh parse_sections() && {
     if (!reader_.read_line()) reader_.throw_error("the file is empty");
@@ -177,15 +180,23 @@ class MeshParser {
     SourceStructureSegment segment;
     for (std::size_t index = 0; index < node_count; ++index) {
       read_segment_node(segment, "land boundary node", node_count);
-      if (type->kind && Structure{*type->kind}.has_partner()) segment.partner_nodes.push_back(read_node_reference());
+      if (type->has_node_pairs && (type->kind || reader_.has_number()))
+        segment.partner_nodes.push_back(read_node_reference());
       if (type->kind) segment.structures.push_back(parse_structure(*type->kind));
       if (type->unsupported_name == nullptr) reject_further_values(description);
     }
+    add_land_edges(segment.nodes, type->is_island);
+    add_land_edges(segment.partner_nodes, false);
     if (type->kind) {
       mesh_.structure_segments.push_back(std::move(segment));
     } else if (type->unsupported_name == nullptr) {
       mesh_.wall_segments.push_back(std::move(segment));
     }
+  }
+
+  void add_land_edges(const std::vector<std::uint32_t>& nodes, bool is_closed) {
+    for (std::size_t index = is_closed ? 0 : 1; index < nodes.size(); ++index)
+      mesh_.land_edges.emplace_back(std::minmax(nodes[(index == 0 ? nodes.size() : index) - 1], nodes[index]));
   }
 
   Structure parse_structure(StructureKind kind) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/fields.hpp"
@@ -28,6 +29,8 @@ struct SourceElement {
   std::size_t line_number : 56 = 0;
 };
 
+using Edge = std::pair<std::uint32_t, std::uint32_t>;  ///< The lower node and the higher one.
+
 struct SourceSegment {
   std::vector<std::uint32_t> nodes;
   std::vector<std::size_t> line_numbers;
@@ -46,6 +49,8 @@ struct SourceMesh {
   std::vector<SourceSegment> open_segments;  ///< A boundary edge of no segment is a wall.
   std::vector<SourceStructureSegment> structure_segments;
   std::vector<SourceSegment> wall_segments;
+  std::vector<Edge> land_edges;           ///< Of land boundaries of any type, on both sides of a weir.
+  bool is_from_file = false;              ///< A generated mesh conforms by construction.
   std::string unsupported_segment_error;  ///< About the first segment that can be simulated only as a wall.
   bool has_adcirc_types = false;          ///< A land boundary has a type that SCHISM lacks.
   std::vector<std::string> warnings;

@@ -11,7 +11,6 @@
 namespace coastal::mesh {
 namespace {
 
-constexpr double earth_radius = 6'371'000;
 constexpr double earth_angular_velocity = 7.292115e-5;
 constexpr double radians_per_degree = std::numbers::pi / 180;
 
@@ -133,6 +132,10 @@ SideShape Surface::compute_side_shape(const Vertex& start, const Vertex& end) co
   return {.normal_x = static_cast<float>(direction.y / length),
           .normal_y = static_cast<float>(-direction.x / length),
           .length = static_cast<float>(length)};
+}
+
+Vertex Surface::compute_right_normal(const Vertex& start, const Vertex& end) const {
+  return compute_cross_product(subtract_vectors(end, start), is_geographic() ? start : Vertex{0, 0, 1});
 }
 
 }  // namespace coastal::mesh

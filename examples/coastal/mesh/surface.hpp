@@ -8,6 +8,8 @@
 
 namespace coastal::mesh {
 
+inline constexpr double earth_radius = 6'371'000;
+
 /// On the plane, z is 0. On the sphere, (x, y, z) is a direction from the centre, of any length, so linear
 /// interpolation follows great circles and the antimeridian is not special.
 struct Vertex {
@@ -36,6 +38,8 @@ class Surface {
   [[nodiscard]] Cell compute_cell(const Corners& corners) const;
   /// The normal points to the right of the direction of travel. Swapping the ends negates it exactly.
   [[nodiscard]] SideShape compute_side_shape(const Vertex& start, const Vertex& end) const;
+  /// The vector from `start` to `end`, turned to the right by 90 degrees. Both are results of create_vertex().
+  [[nodiscard]] Vertex compute_right_normal(const Vertex& start, const Vertex& end) const;
 
  private:
   [[nodiscard]] Vertex project_vertex(const Vertex& vertex) const;

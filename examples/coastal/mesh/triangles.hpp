@@ -47,7 +47,7 @@ struct TriangleMesh {
 };
 
 /// Splits quadrilaterals, orients the triangles and finds their neighbours. Throws InputError with the line number of
-/// a degenerate or overlapping element, or of an open boundary node that does not follow the boundary.
+/// a degenerate, overlapping or non-conforming element, or of an open boundary node that does not follow the boundary.
 TriangleMesh connect_triangles(SourceMesh source, const Surface& surface);
 
 /// Splits a triangle into four, `level` times. Child `c` of triangle `t` has the index `t * get_child_count() + c`.
