@@ -24,6 +24,9 @@ inline constexpr const char* preload_library_name = "libreprise-files.so";
 /// "NAMESPACE-RANDOM/proc/PID/fd/N": the server's abstract socket address, which starts with the inode of its mount
 /// namespace. The optional path at its end leads to a second socket, for a process in another network namespace.
 inline constexpr const char* server_variable = "REPRISE_FILE_SERVER";
+/// In the environment of a process that a task has started. Its value is the position of the task and
+/// Caller::running_positions, separated by spaces.
+inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 /// Directories and files, separated by colons, on which every process acts directly.
 inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";
 /// Entries of Reprise itself have this prefix. Listings omit them.
@@ -47,13 +50,6 @@ using FileId = std::pair<dev_t, ino_t>;
 inline std::uint32_t hash_file_id(FileId id) {
   return static_cast<std::uint32_t>((id.second ^ (id.second >> 32U)) + id.first * 0x9e3779b1U);
 }
-
-/// In the flags of Operation::open: the caller accepts a live descriptor, for which the reply has a status. See
-/// live_files.hpp.
-inline constexpr int live_flag = 1 << 27;
-
-/// Whether the token of a task's descriptor stands for an original or an output, and not for a file of the program.
-inline bool is_input_token(std::uint64_t token) { return token != 0 && token >> 32U == 0; }
 
 /// The code that makes a call.
 enum class Scope : std::uint8_t {
@@ -88,7 +84,7 @@ enum class ContextPart : std::uint8_t { directory, umask };
 enum class Operation : std::uint8_t {
   // On a path. Unless stated, `flags` are the AT_ flags of the system call.
   /// `flags` are those of open(2), and `value` is the mode. For an append to an existing file of the program, the reply
-  /// also has the file's location and Counters::generation. For a task's reader, it has a token instead.
+  /// also has the file's location and Counters::generation.
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them. For chmod(2), `value` is S_IFREG | mode.
@@ -123,19 +119,16 @@ enum class Operation : std::uint8_t {
   record_read,
   make_writable,  ///< `flags` are its status flags, with those of separation.hpp.
 
-  /// A task uses the snapshot `directories[0]`, which another task has opened with the token `value`. Returns the
-  /// snapshot of its own launch, if that differs. With a text, it holds for later launches too while the file at that
-  /// location has the status change time `value`.
-  /// With the `flags` O_PATH, it always returns a descriptor, which has only the attributes.
-  renew_snapshot,
-  /// A task has read `size` bytes at the offset `value` of `directories[0]`, which the program has opened.
+  /// A task can read `directories[0]`, which the program has opened, at any later time and without a call.
+  share_descriptor,
+  /// A task has read from such a descriptor.
   check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
   /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset
   /// from which further changes before the next launch need no request.
   prepare_write,
-  // See SharedFiles.
+  // See TaskReads.
   report_mapping,  ///< The process maps `directories[0]` for writing, at the address `value`.
   /// The process maps `directories[0]` for reading, up to the offset `size`, at the address `value`.
   report_read_mapping,
@@ -143,8 +136,6 @@ enum class Operation : std::uint8_t {
   report_protection,
   report_extended_mapping,  ///< Precedes an mremap() that extends the mapping at the address `value`.
   report_unmapping,
-  report_library_file,
-  report_library_close,
   count_links,  ///< Returns the link count of `directories[0]` without the journal's links, or 0 if it has none.
   /// Sends `remapping_signal` to the other processes that still have a replaced file mapped, and returns their number.
   /// With the `flags` 1, it forgets those files instead.
@@ -162,8 +153,10 @@ enum class Operation : std::uint8_t {
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
   get_counters,
-  /// Another thread or process is about to use the caller's position. `flags` is 1 if the program has a child.
-  report_position,
+  report_position,  ///< Another thread or process is about to use the caller's position.
+  /// A task sends data or a signal that may reach another process. `flags` is 1 if a task has created the channel, and
+  /// `value` is 1 if code outside tasks has started a child.
+  report_task_message,
   report_published_outputs,
   report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
   report_stalled_launch,  ///< The same, but the issuing thread waits for tasks.
@@ -215,7 +208,6 @@ struct RequestHeader {
   int flags = 0;
   std::uint64_t value = 0;
   std::uint64_t size = 0;
-  std::uint64_t token = 0;  ///< Of the task's descriptor in Operation::report_read_mapping.
   std::uint64_t waited_milliseconds = 0;
   /// The result of RuntimeHooks::wait_for_running_tasks, after Outcome::ambiguous.
   std::optional<bool> have_tasks_finished{};
@@ -250,10 +242,7 @@ struct FileStatus {
   std::uint32_t mode = 0;
   std::uint64_t size = 0;
   std::int64_t modification_time = 0;  ///< In nanoseconds.
-  // These two apply unless they are zero, whatever `is_set` is.
-  std::uint64_t max_link_count = 0;
-  /// See ContentHistory::get_snapshot_id(). If it is set, `max_link_count` is the exact count.
-  FileId snapshot_id{};
+  std::uint64_t max_link_count = 0;    ///< It applies unless it is 0, whatever `is_set` is.
 };
 
 /// Followed by a text.
@@ -286,16 +275,12 @@ struct Counters {
   /// By the hash_file_id() of the program's files: the latest position at which one has changed while tasks were
   /// unfinished.
   std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
-  std::array<std::atomic<std::uint64_t>, change_index_count> overwrite_positions;  ///< The same without appends.
-  std::atomic<bool> has_snapshot_mappings;  ///< Then writes are reported even if no task is unfinished.
-  std::atomic<bool> has_child_mappings;     ///< Then the issuing thread makes a request after the end of a child.
-  std::atomic<bool> has_output_changes;     ///< See Operation::take_output_changes.
-  std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
-  std::atomic<bool> has_staged_modes;       ///< See Operation::take_staged_mode.
-  std::atomic<bool> has_point_paths;        ///< See Operation::get_point_path.
-  std::atomic<bool> has_polled_paths;       ///< Operation::report_release is needed.
-  /// By input token: whether the program has written to the file. See is_input_token().
-  std::array<std::atomic<bool>, change_index_count> has_input_copy;
+  std::atomic<bool> has_child_mappings;  ///< Then the issuing thread makes a request after the end of a child.
+  std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
+  std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
+  std::atomic<bool> has_staged_modes;    ///< See Operation::take_staged_mode.
+  std::atomic<bool> has_point_paths;     ///< See Operation::get_point_path.
+  std::atomic<bool> has_polled_paths;    ///< Operation::report_release is needed.
 };
 
 struct RuntimeHooks {
@@ -311,9 +296,7 @@ struct RuntimeHooks {
   Caller (*describe_thread)(const void* thread);
   /// Waits for the tasks before `end_position` that are running now. Returns false if one may be waiting for the
   /// caller.
-  bool (*wait_for_running_tasks)(std::uint64_t end_position);
-  /// The same, but only for the tasks that are waiting for a lock.
-  bool (*wait_for_blocked_tasks)();
+  bool (*wait_for_running_tasks)(std::uint64_t end_position, bool have_tasks_threads);
   /// Each thread that the runtime starts calls this first.
   void (*register_runtime_thread)();
 };

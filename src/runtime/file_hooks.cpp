@@ -91,7 +91,7 @@ files::Caller describe_thread(const void* thread) {
           .running_positions = {first_position, last_position}};
 }
 
-bool wait_for_running_tasks(std::uint64_t end_position) {
+bool wait_for_running_tasks(std::uint64_t end_position, bool have_tasks_threads) {
   using namespace std::chrono_literals;
   const InterpreterLockRelease release;
   const RuntimeScope scope(RuntimeScope::other_thread);
@@ -102,39 +102,18 @@ bool wait_for_running_tasks(std::uint64_t end_position) {
       return position >= end_position || std::ranges::count(running, position) == 0;
     });
     if (awaited.empty()) return true;
-    // A task that polls for this thread's result never waits for a lock.
+    // A task that polls for this thread's result never waits for a lock. One with a thread may wait for that instead.
     const auto duration = std::chrono::steady_clock::now() - start_time;
-    if (duration > 30s || (duration > 2s && !list_blocked_tasks().empty())) return false;
+    if (duration > 30s || (duration > (have_tasks_threads ? 10s : 2s) && !list_blocked_tasks().empty())) return false;
     std::this_thread::sleep_for(duration / 8 < 20ms ? duration / 8 + 20us : 20ms);
   }
 }
 
-bool wait_for_blocked_tasks() {
-  using namespace std::chrono_literals;
-  if (!is_any_task_running()) return true;
-  const InterpreterLockRelease release;
-  const RuntimeScope scope(RuntimeScope::other_thread);
-  std::this_thread::sleep_for(2ms);  // A task may just have passed work to this thread.
-  std::vector<BlockedTask> awaited = list_blocked_tasks();
-  for (auto progress_time = std::chrono::steady_clock::now(); !awaited.empty();) {
-    std::this_thread::sleep_for(6ms);
-    const std::vector<BlockedTask> blocked = list_blocked_tasks();
-    std::erase_if(awaited, [&](const BlockedTask& task) { return std::ranges::count(blocked, task) == 0; });
-    const auto now = std::chrono::steady_clock::now();
-    if (blocked.size() < list_task_positions().size()) progress_time = now;  // Another task may hold the lock.
-    if (now - progress_time > 2s) break;
-  }
-  return awaited.empty();
-}
-
-constexpr files::RuntimeHooks hooks{describe_caller,
-                                    [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
-                                    is_in_task,
-                                    get_thread,
-                                    describe_thread,
-                                    wait_for_running_tasks,
-                                    wait_for_blocked_tasks,
-                                    register_task_thread};
+constexpr files::RuntimeHooks hooks{
+    describe_caller,     [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
+    is_in_task,          get_thread,
+    describe_thread,     wait_for_running_tasks,
+    register_task_thread};
 
 }  // namespace
 

@@ -34,6 +34,16 @@ TEST_F(FilesTest, ATaskQueriesTheDatabaseOfItsLaunch) {
             "1\n2\n");
 }
 
+TEST_F(FilesTest, TasksThatReadUnchangingFilesStayAsynchronous) {
+  write_file(directory / "mesh", "1\n");
+  const CommandResult result =
+      run_program({"sh:echo 2 > table", "open:log", "launch:cat mesh table | cat", "append:log", "append:series",
+                   "sh:echo 3 > restart.new; mv restart.new restart", "task:cat mesh table restart"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_output, HasSubstr("1\n2\n3\n"));
+  EXPECT_THAT(result.standard_error, Not(HasSubstr("epoch 2")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LaunchContextTest, ::testing::Range(1, 5));
 
 }  // namespace

@@ -11,8 +11,6 @@
 #include <tuple>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
-#include "files/preload/live_files.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -36,21 +34,12 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 
 template <class Function, class... Arguments>
 int change_open_file(Function function, int descriptor, Arguments... arguments) {
-  renew_snapshot(descriptor);
   prepare_write(descriptor, 0, 0);
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 
-FileId get_visible_id(FileId id, const FileStatus& expected) {
-  return expected.snapshot_id != FileId{} ? expected.snapshot_id : translate_file_id(id);
-}
-
 /// The journal may have a link to the file, for which a compressor would refuse it.
 std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int descriptor, const FileStatus& expected) {
-  if (expected.snapshot_id != FileId{}) {
-    return std::max<std::uint64_t>(
-        descriptor >= 0 ? get_descriptor_kind(descriptor).link_count : expected.max_link_count, 1);
-  }
   if (link_count < 2 || !S_ISREG(mode)) return link_count;
   const std::uint64_t max_count = get_descriptor_kind(descriptor).is_known
                                       ? ServerCall(Operation::count_links, {descriptor}).value
@@ -58,25 +47,15 @@ std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int des
   return max_count != 0 ? std::min(link_count, max_count) : link_count;
 }
 
-/// A snapshot may have no content yet, and archivers take a file without blocks for one that has only holes.
-std::uint64_t count_snapshot_blocks(std::uint64_t size) {
-  constexpr std::uint64_t allocation_bytes = 4096;
-  return (size + allocation_bytes - 1) / allocation_bytes * (allocation_bytes / S_BLKSIZE);
-}
-
 /// Returns `result`, which is that of the call that has filled `status`. `descriptor` is -1 for a call on a path.
 int translate_status(int result, struct stat* status, int descriptor, const FileStatus& expected) {
   if (result != 0) return result;
-  std::tie(status->st_dev, status->st_ino) = get_visible_id({status->st_dev, status->st_ino}, expected);
+  std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
   status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, descriptor, expected);
   if (expected.is_set) {
     status->st_mode = S_IFREG | expected.mode;
     status->st_size = expected.size;
     status->st_mtim = convert_to_timespec(expected.modification_time);
-  }
-  if (expected.snapshot_id != FileId{}) {
-    status->st_blocks = count_snapshot_blocks(status->st_size);
-    status->st_ctim = status->st_mtim;  // That of the snapshot changes while tasks read it.
   }
   return 0;
 }
@@ -84,7 +63,7 @@ int translate_status(int result, struct stat* status, int descriptor, const File
 int translate_status(int result, struct statx* status, int descriptor, const FileStatus& expected) {
   if (result != 0) return result;
   const auto [device, inode] =
-      get_visible_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino}, expected);
+      translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});
   status->stx_dev_major = major(device);
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
@@ -96,10 +75,6 @@ int translate_status(int result, struct statx* status, int descriptor, const Fil
     status->stx_mtime.tv_sec = time.tv_sec;
     status->stx_mtime.tv_nsec = time.tv_nsec;
   }
-  if (expected.snapshot_id != FileId{}) {
-    status->stx_blocks = count_snapshot_blocks(status->stx_size);
-    status->stx_ctime = status->stx_mtime;
-  }
   return 0;
 }
 
@@ -107,10 +82,8 @@ int translate_status(int result, struct statx* status, int descriptor, const Fil
 template <class Status, class Call>
 int read_status(PathAt target, int flags, Status* status, const Call& call) {
   const int descriptor = target.path == nullptr || *target.path == '\0' ? target.directory : -1;
-  renew_snapshot(descriptor);
   FileStatus expected;
   const int result = call_on_file(Operation::look_up, target, flags, call, &expected);
-  if (descriptor >= 0) expected.snapshot_id = get_snapshot_id(descriptor);
   return translate_status(result, status, descriptor, expected);
 }
 
@@ -130,13 +103,9 @@ int stat(const char* path, struct stat* status) noexcept {
 }
 int fstat(int descriptor, struct stat* status) noexcept {
   follow_replacements();
-  std::optional<int> result = read_live_status(descriptor, status);
-  if (!result) {
-    renew_snapshot(descriptor);
-    result = REPRISE_NEXT(fstat)(descriptor, status);
-    check_task_read(descriptor);
-  }
-  return translate_status(*result, status, descriptor, {.snapshot_id = get_snapshot_id(descriptor)});
+  const int result = REPRISE_NEXT(fstat)(descriptor, status);
+  check_task_read(descriptor);
+  return translate_status(result, status, descriptor, {});
 }
 int lstat(const char* path, struct stat* status) noexcept {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);

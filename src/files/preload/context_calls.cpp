@@ -141,8 +141,7 @@ void reprise::files::prepare_context_change(ContextPart part) {
 
 void reprise::files::check_child_process() {
   const Caller caller = describe_caller();
-  // A task that has a thread of its own more likely waits for that.
-  if (caller.seen_position <= caller.oldest_task_position || task_thread_count != 0) return;
+  if (caller.seen_position <= caller.oldest_task_position) return;
   const ServerCall reply(Operation::check_child_process, {AT_FDCWD, "."}, 0, last_variable_position);
 }
 

@@ -16,8 +16,6 @@
 #include <cstdlib>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
-#include "files/preload/live_files.hpp"
 #include "files/preload/replaced_mappings.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
@@ -45,7 +43,6 @@ bool update_deferred_descriptor(Operation operation, int descriptor, int extra_f
 
 void report_first_read(int descriptor) {
   follow_replacements();
-  renew_snapshot(descriptor);
   if (!DescriptorTable<bool>::contains(descriptor) || !is_read_watched[descriptor].load(std::memory_order_relaxed))
       [[likely]] {
     return;
@@ -54,29 +51,13 @@ void report_first_read(int descriptor) {
   report_read(descriptor);
 }
 
-/// Whether a task, as SQLite does, takes or releases a read `lock` on a file of the program.
-bool is_reading_snapshot(int descriptor, const struct flock* lock) {
-  return lock != nullptr && lock->l_type != F_WRLCK && is_in_task() && get_snapshot_token(descriptor) != 0;
-}
-
-/// Returns the result of `call`, which reads up to `size` bytes at `offset`.
+/// Returns the result of `call`, which reads from `descriptor`.
 template <class Call>
-ssize_t read_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+ssize_t call_reading(int descriptor, const Call& call) {
   report_first_read(descriptor);
-  while (true) {
-    const std::uint64_t token = get_snapshot_token(descriptor);
-    const SnapshotLock lock(descriptor);
-    const ssize_t result = call();
-    check_task_read(descriptor, offset, size);
-    // An unwritten input is read without the lock, so a later task may have renewed the descriptor meanwhile.
-    if (offset < 0 || get_snapshot_token(descriptor) == token) return result;
-  }
-}
-
-/// Precedes a lock, which must not reach the program's own file through a live descriptor.
-void prepare_lock(int descriptor, bool is_record_lock) {
-  renew_snapshot(descriptor);
-  if (is_record_lock && !is_in_task() && get_descriptor_kind(descriptor).is_known) disable_live_files();
+  const ssize_t result = call();
+  check_task_read(descriptor);
+  return result;
 }
 
 /// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
@@ -124,7 +105,7 @@ std::uint64_t sum_sizes(const iovec* parts, int part_count) {
 void prepare_request(const aiocb& request, int operation) {
   if (operation == LIO_READ) {
     report_first_read(request.aio_fildes);
-    check_task_read(request.aio_fildes, request.aio_offset, request.aio_nbytes);
+    share_with_task(request.aio_fildes);
   }
   if (operation != LIO_WRITE) return;
   report_task_write(request.aio_fildes);
@@ -158,7 +139,6 @@ void visit_passed_descriptors(const msghdr* message, void (*visit)(int)) {
 
 void register_duplicate(int descriptor, int duplicate) {
   set_descriptor_kind(duplicate, get_descriptor_kind(descriptor));
-  set_snapshot_token(duplicate, get_task_token(descriptor), get_snapshot_id(descriptor));
 }
 
 bool separate_descriptor(int descriptor, Separation separation) {
@@ -199,10 +179,7 @@ using namespace reprise::files;
 extern "C" {
 
 ssize_t read(int descriptor, void* buffer, size_t size) {
-  if (const auto result = read_live_file(descriptor, buffer, size, current_offset)) return *result;
-  report_first_read(descriptor);
-  const ssize_t result = REPRISE_NEXT(read)(descriptor, buffer, size);
-  check_task_read(descriptor);
+  const ssize_t result = call_reading(descriptor, [&] { return REPRISE_NEXT(read)(descriptor, buffer, size); });
   follow_replacements();  // The data may come from a process that has just written a file.
   return result;
 }
@@ -213,8 +190,7 @@ ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  if (const auto result = offset >= 0 ? read_live_file(descriptor, buffer, size, offset) : std::nullopt) return *result;
-  return read_range(descriptor, offset, size, [&] { return REPRISE_NEXT(pread)(descriptor, buffer, size, offset); });
+  return call_reading(descriptor, [&] { return REPRISE_NEXT(pread)(descriptor, buffer, size, offset); });
 }
 REPRISE_ALIAS(pread64, pread);
 
@@ -226,29 +202,21 @@ ssize_t __pread_chk(int descriptor, void* buffer, size_t size, off_t offset,  //
 REPRISE_ALIAS(__pread64_chk, __pread_chk);
 
 ssize_t preadv(int descriptor, const iovec* parts, int part_count, off_t offset) {
-  return read_range(descriptor, offset, sum_sizes(parts, part_count),
-                    [&] { return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset); });
+  return call_reading(descriptor, [&] { return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(preadv64, preadv);
 
 ssize_t preadv2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
-  return read_range(descriptor, offset, sum_sizes(parts, part_count),
-                    [&] { return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags); });
+  return call_reading(descriptor, [&] { return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags); });
 }
 REPRISE_ALIAS(preadv64v2, preadv2);
 
 ssize_t readv(int descriptor, const iovec* parts, int part_count) {
-  report_first_read(descriptor);
-  const ssize_t result = REPRISE_NEXT(readv)(descriptor, parts, part_count);
-  check_task_read(descriptor);
-  return result;
+  return call_reading(descriptor, [&] { return REPRISE_NEXT(readv)(descriptor, parts, part_count); });
 }
 
 off_t lseek(int descriptor, off_t offset, int origin) noexcept {
   if (origin == SEEK_SET || origin == SEEK_CUR) return REPRISE_NEXT(lseek)(descriptor, offset, origin);
-  if (const auto size = origin == SEEK_END ? find_live_size(descriptor) : std::nullopt)
-    return REPRISE_NEXT(lseek)(descriptor, static_cast<off_t>(*size + offset), SEEK_SET);
-  renew_snapshot(descriptor);
   const off_t result = REPRISE_NEXT(lseek)(descriptor, offset, origin);
   check_task_read(descriptor);
   return result;
@@ -303,7 +271,7 @@ REPRISE_ALIAS(lio_listio64, lio_listio);
 
 ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                unsigned flags) {
-  report_page_references(source);
+  share_with_task(source);  // A pipe or a socket gets references to the pages, which show later writes.
   return transfer_range(
       source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size,
       [&] { return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags); });
@@ -315,7 +283,7 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   const auto call = [&] { return REPRISE_NEXT(ioctl)(descriptor, request, argument); };
-  if (request == FIONREAD) renew_snapshot(descriptor);
+  if (request == FIONREAD) share_with_task(descriptor);
   if (request != FICLONE && request != FICLONERANGE) return call();
   const auto source = static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
                                                           : static_cast<file_clone_range*>(argument)->src_fd);
@@ -324,7 +292,18 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
 
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
   visit_passed_descriptors(message, prepare_duplication);
+  visit_passed_descriptors(message, share_with_task);
+  prepare_message(socket);
   return REPRISE_NEXT(sendmsg)(socket, message, flags);
+}
+
+ssize_t sendto(int socket, const void* buffer, size_t size, int flags, const sockaddr* address,
+               socklen_t address_size) {
+  prepare_message(socket);
+  return REPRISE_NEXT(sendto)(socket, buffer, size, flags, address, address_size);
+}
+ssize_t send(int socket, const void* buffer, size_t size, int flags) {
+  return sendto(socket, buffer, size, flags, nullptr, 0);
 }
 
 ssize_t recvmsg(int socket, msghdr* message, int flags) {
@@ -334,7 +313,7 @@ ssize_t recvmsg(int socket, msghdr* message, int flags) {
 }
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
-  report_page_references(source);
+  share_with_task(source);
   return transfer_range(source, destination, current_offset, size,
                         [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }
@@ -371,7 +350,6 @@ int posix_fallocate(int descriptor, off_t offset, off_t length) {
 REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
 int flock(int descriptor, int operation) noexcept {
-  prepare_lock(descriptor, false);
   if ((operation & LOCK_EX) != 0) make_writable(descriptor);  // Other nodes have the same original open.
   if ((operation & (LOCK_EX | LOCK_SH)) != 0 &&
       !separate_descriptor(descriptor,
@@ -381,7 +359,6 @@ int flock(int descriptor, int operation) noexcept {
 }
 
 int lockf(int descriptor, int command, off_t length) {
-  prepare_lock(descriptor, true);
   return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(lockf)(descriptor, command, length); });
 }
 REPRISE_ALIAS(lockf64, lockf);
@@ -393,9 +370,8 @@ int fcntl(int descriptor, int command, ...) {
   va_end(arguments);
   // A lock belongs to the file, so the file must not be replaced afterwards.
   if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) {
-    prepare_lock(descriptor, true);
-    if (!is_reading_snapshot(descriptor, static_cast<const struct flock*>(argument)))
-      make_writable(descriptor, record_lock_flag);
+    const auto* lock = static_cast<const struct flock*>(argument);
+    make_writable(descriptor, lock != nullptr && lock->l_type != F_WRLCK ? read_lock_flag : 0);
   }
   const auto call = [&] { return REPRISE_NEXT(fcntl)(descriptor, command, argument); };
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return duplicate_descriptor(descriptor, -1, call);

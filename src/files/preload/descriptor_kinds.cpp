@@ -23,6 +23,8 @@ std::uint32_t hash_file(int descriptor) {
   return hash_file_id(id);
 }
 
+bool is_from_program(DescriptorKind kind) { return kind.is_known && !kind.is_from_task; }
+
 }  // namespace
 
 DescriptorKind get_descriptor_kind(int descriptor) {
@@ -31,7 +33,7 @@ DescriptorKind get_descriptor_kind(int descriptor) {
   if (descriptor >= descriptor_table_size) return {.is_known = true, .is_deferred = true};
   const Entry entry = entries[descriptor];
   const auto kind = std::bit_cast<DescriptorKind>(entry.kind);
-  return kind.is_known && entry.file_hash == hash_file(descriptor) ? kind : DescriptorKind{};
+  return entry.kind != 0 && entry.file_hash == hash_file(descriptor) ? kind : DescriptorKind{};
 }
 
 void set_descriptor_kind(int descriptor, DescriptorKind kind) {
@@ -58,18 +60,27 @@ int find_next_descriptor(FileId id, int descriptor) {
   return -1;
 }
 
-std::size_t get_change_index(int descriptor) { return entries[descriptor].load().file_hash % change_index_count; }
-
-void check_task_read(int descriptor, std::uint64_t offset, std::uint64_t size) {
+void check_task_read(int descriptor) {
   if (!DescriptorTable<Entry>::contains(descriptor)) return;
-  const auto is_from_program = [](DescriptorKind kind) { return kind.is_known && !kind.is_from_task; };
-  if (!is_from_program(std::bit_cast<DescriptorKind>(entries[descriptor].load().kind)) || !is_in_task()) return;
-  const Caller caller = describe_caller();
-  if (get_counters().change_positions[get_change_index(descriptor)] <= caller.position ||
-      !is_from_program(get_descriptor_kind(descriptor)))
-    return;
-  ReceivedReply reply;
-  call_server({Operation::check_task_read, caller, {descriptor}, 0, offset, size}, "", "", reply);
+  const Entry entry = entries[descriptor];
+  if (!is_from_program(std::bit_cast<DescriptorKind>(entry.kind)) || !is_in_task()) return;
+  if (get_counters().change_positions[entry.file_hash % change_index_count] > describe_caller().position &&
+      is_from_program(get_descriptor_kind(descriptor)))
+    const ServerCall reply(Operation::check_task_read, {descriptor});
+}
+
+void share_with_task(int descriptor) {
+  if (is_in_task() && is_from_program(get_descriptor_kind(descriptor)) &&
+      (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_WRONLY)
+    const ServerCall reply(Operation::share_descriptor, {descriptor});
+}
+
+void share_inherited_descriptors() {
+  if (!is_in_task()) return;
+  visit_open_descriptors([](int descriptor) {
+    if (syscall(SYS_fcntl, descriptor, F_GETFD) == 0 && !get_descriptor_kind(descriptor).is_from_library)
+      share_with_task(descriptor);
+  });
 }
 
 bool has_deferred_descriptors() { return has_deferred_entry; }

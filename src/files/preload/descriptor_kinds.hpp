@@ -25,11 +25,12 @@ struct DescriptorTable {
 
 struct DescriptorKind {
   bool is_known : 1 = false;  ///< It comes from the server. Otherwise it is inherited, or no part of the view.
-  bool is_from_task : 1 = false;
+  bool is_from_task : 1 =
+      false;  ///< If it is not known, it belongs to a pipe or a socket pair that a task has created.
   bool is_deferred : 1 = false;
   /// libgfortran or HDF5 has opened it. They open inputs for writing, and pass no descriptor to a child process.
   bool is_from_library : 1 = false;
-  std::uint32_t link_count : 28 = 0;  ///< Of the file for which a snapshot stands.
+  std::uint32_t padding : 28 = 0;
 };
 
 DescriptorKind get_descriptor_kind(int descriptor);
@@ -40,10 +41,12 @@ void index_descriptor(int descriptor);
 /// Returns the lowest descriptor above `descriptor` that may refer to `id`, or -1. Only the first call in a program
 /// makes system calls.
 int find_next_descriptor(FileId id, int descriptor);
-/// The index in Counters::change_positions of the file of `descriptor`, whose kind is known.
-std::size_t get_change_index(int descriptor);
 /// Call this after a read. If a task has got what the program has written since its launch, the run restarts.
-void check_task_read(int descriptor, std::uint64_t offset = 0, std::uint64_t size = unknown_size);
+void check_task_read(int descriptor);
+/// Call this before a use of `descriptor` whose reads check_task_read() cannot follow.
+void share_with_task(int descriptor);
+/// Calls that for the descriptors which a new program of the calling task inherits.
+void share_inherited_descriptors();
 /// Whether any descriptor of this process has been deferred.
 bool has_deferred_descriptors();
 

@@ -2,7 +2,6 @@
 #include <stdio_ext.h>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
@@ -43,7 +42,6 @@ int fclose(FILE* stream) {
 }
 
 int fseek(FILE* stream, long offset, int origin) {
-  renew_snapshot(stream->_fileno);
   const int result = call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
   check_task_read(stream->_fileno);  // The call may read a block, or the size.
   return result;
@@ -51,10 +49,7 @@ int fseek(FILE* stream, long offset, int origin) {
 REPRISE_ALIAS(fseeko, fseek);
 REPRISE_ALIAS(fseeko64, fseek);
 
-int fsetpos(FILE* stream, const fpos_t* position) {
-  renew_snapshot(stream->_fileno);
-  return call_flushing(REPRISE_NEXT(fsetpos), stream, position);
-}
+int fsetpos(FILE* stream, const fpos_t* position) { return call_flushing(REPRISE_NEXT(fsetpos), stream, position); }
 REPRISE_ALIAS(fsetpos64, fsetpos);
 
 void rewind(FILE* stream) {

@@ -8,8 +8,6 @@
 #include <cstdlib>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
-#include "files/preload/live_files.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/shared_files.hpp"
 
@@ -25,9 +23,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   watch_task_writes(descriptor, !is_in_task());
   register_descriptor(descriptor, reply, caller_address);
-  if (caller_address != nullptr) report_library_file(descriptor, flags, caller_address);
-  set_snapshot_token(descriptor, is_in_task() ? reply.value : 0, reply.status.snapshot_id);
-  register_live_file(descriptor, reply);
+  if (caller_address != nullptr) mark_library_file(descriptor, flags, caller_address);
   return descriptor;
 }
 
@@ -49,7 +45,7 @@ FILE* finish_direct_open(const ServerCall& reply, FILE* stream, int flags) {
 }
 
 int open_file(PathAt target, int flags, mode_t mode) {
-  ServerCall reply(Operation::open, target, flags | get_live_flag(), mode);
+  ServerCall reply(Operation::open, target, flags, mode);
   if (reply.is_direct())
     return finish_direct_open(reply, REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags);
@@ -149,7 +145,7 @@ int open(const char* path, int flags, ...) {
   const mode_t mode = has_mode_argument(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
-  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags | get_live_flag(), mode);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
   if (reply.is_direct()) return finish_direct_open(reply, REPRISE_NEXT(open)(reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags, __builtin_return_address(0));
 }
@@ -165,16 +161,12 @@ REPRISE_ALIAS(creat64, creat);
 FILE* fopen(const char* path, const char* mode) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(fopen)(path, mode);
-  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags == O_RDONLY ? get_live_flag() : flags, 0666);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
   if (reply.is_direct()) return finish_direct_open(reply, REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
-  if (std::strstr(mode, ",ccs=") != nullptr) {  // fdopen() ignores the encoding.
-    renew_snapshot(descriptor);
+  if (std::strstr(mode, ",ccs=") != nullptr)  // fdopen() ignores the encoding.
     return reopen_descriptor(descriptor, mode, REPRISE_NEXT(fopen));
-  }
-  // std::filebuf uses only the descriptor of its stream.
-  if (reply.status.is_set && !is_in_library(__builtin_return_address(0), {"/libstdc++"})) renew_snapshot(descriptor);
   FILE* stream = REPRISE_NEXT(fdopen)(descriptor, mode);
   if (stream == nullptr) close(descriptor);
   return stream;

@@ -14,7 +14,7 @@
 #include <cstdlib>
 #include <tuple>
 
-#include "files/preload/kept_snapshots.hpp"
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/libc_symbols.hpp"
 #include "files/preload/spawn_actions.hpp"
 #include "files/preload/task_commands.hpp"
@@ -131,6 +131,7 @@ template <class Start>
 int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
                   const Start& start) {
   if (!is_intercepting()) return start(path, arguments, variables);
+  share_inherited_descriptors();
   const bool is_inherited = is_in_task() && variables == environ;
   std::size_t variable_count = is_inherited ? count_launch_variables() : count_strings(variables);
   auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
@@ -216,7 +217,6 @@ int spawn_program(decltype(&posix_spawn) spawn, bool is_searched, pid_t* pid, co
 
 /// Precedes the replacement of this process's program.
 void prepare_execution() {
-  renew_inherited_snapshots();
   if (may_have_task_directory()) std::ignore = chdir(".");
 }
 

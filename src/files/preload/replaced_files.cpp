@@ -8,8 +8,6 @@
 #include <new>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
-#include "files/preload/live_files.hpp"
 #include "files/preload/replaced_mappings.hpp"
 
 namespace reprise::files {
@@ -55,8 +53,8 @@ bool redirect_readers(const ServerCall& reply) {
   for (int reader = -1; (reader = find_next_descriptor(reply.replaced_file.id, reader)) >= 0;) {
     if (!is_reader_of(reader, reply.replaced_file)) continue;
     const DescriptorKind kind = get_descriptor_kind(reader);
-    // A task keeps the version of its launch. A descriptor of unknown kind is the runtime's unless it is inherited.
-    if (kind.is_known ? kind.is_from_task : is_closed_on_exec(reader)) continue;
+    // A descriptor of unknown kind is the runtime's unless it is inherited.
+    if (!kind.is_known && is_closed_on_exec(reader)) continue;
     const bool is_deferred = kind.is_known ? kind.is_deferred : reply.outcome == Outcome::deferred;
     const long flags = syscall(SYS_fcntl, reader, F_GETFL) & (O_APPEND | O_NONBLOCK | O_SYNC);
     const auto copy = static_cast<int>(syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(),
@@ -64,6 +62,7 @@ bool redirect_readers(const ServerCall& reply) {
     has_reader |= redirect_descriptor(reader, copy);
     syscall(SYS_close, copy);
     set_descriptor_kind(reader, {.is_known = true});
+    if (kind.is_from_task) watch_task_writes(reader, true);
   }
   return has_reader;
 }
@@ -81,7 +80,8 @@ std::atomic<std::uint64_t> followed_count;
 std::atomic<pid_t> following_pid;
 
 [[gnu::noinline]] void follow_new_replacements(std::uint64_t count) {
-  if (describe_caller().scope != Scope::program) return;
+  // A task would race with the thread that is about to write, but a process that a task has started does not.
+  if (get_runtime_hooks() != nullptr && describe_caller().scope != Scope::program) return;
   const int previous_error = errno;
   for (std::uint64_t index = followed_count; index < count;) {
     const ServerCall reply(Operation::find_replacement, {}, 0, index);
@@ -118,10 +118,7 @@ void follow_replacements_of_child() {
   follow_replacements();
 }
 
-void prepare_duplication(int descriptor) {
-  if (find_live_size(descriptor)) renew_snapshot(descriptor);
-  share_descriptor(descriptor, 0);
-}
+void prepare_duplication(int descriptor) { share_descriptor(descriptor, 0); }
 
 void prepare_inherited_descriptors() {
   if (!has_deferred_descriptors()) return;
@@ -145,8 +142,7 @@ bool redirect_descriptor(int descriptor, int source) {
 void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address) {
   const bool is_deferred = reply.outcome == Outcome::deferred;
   set_descriptor_kind(descriptor, {true, describe_caller().scope != Scope::program, is_deferred,
-                                   is_deferred && is_in_library(caller_address, {"/libgfortran", "/libhdf5"}),
-                                   static_cast<std::uint16_t>(reply.status.max_link_count)});
+                                   is_deferred && is_in_library(caller_address, {"/libgfortran", "/libhdf5"})});
   follow_replacements();
 }
 

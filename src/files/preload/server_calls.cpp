@@ -13,7 +13,6 @@
 #include <cstdlib>
 #include <ctime>
 
-#include "files/preload/live_files.hpp"
 #include "files/preload/message_count.hpp"
 
 namespace reprise::files {
@@ -26,7 +25,6 @@ std::array<char, 96> server_assignment;
 bool is_in_container = false;
 bool is_task_process = false;
 std::atomic<bool> has_children;
-std::atomic<bool> has_task_children;
 constinit Caller process_task{Scope::task};  ///< Of a process that a task has started.
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
@@ -169,7 +167,7 @@ constinit const Counters zero_counters{};
 bool needs_server(Operation operation, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
   if ((operation >= Operation::record_read && operation <= Operation::find_replacement) ||
-      operation == Operation::report_position)
+      operation == Operation::report_position || operation == Operation::report_task_message)
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   return *path != '\0' && !is_system_path(path);
@@ -190,9 +188,8 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
     reply.error = socket < 0 ? errno : exchange_messages(socket, request, path, second_path, reply);
     syscall(SYS_close, socket);
     if (reply.outcome == Outcome::ambiguous) {
-      request.have_tasks_finished = request.operation == Operation::check_child_process
-                                        ? runtime_hooks.load()->wait_for_blocked_tasks()
-                                        : runtime_hooks.load()->wait_for_running_tasks(reply.value);
+      request.have_tasks_finished = runtime_hooks.load()->wait_for_running_tasks(
+          reply.value, request.operation == Operation::check_child_process && task_thread_count != 0);
       continue;
     }
     if (reply.outcome != Outcome::retry) break;
@@ -264,25 +261,13 @@ bool is_intercepting() { return get_server_assignment() != nullptr && describe_c
 void prepare_child_process() {
   release_task_directories();
   check_child_process();
-  end_live_files();
-  (is_in_task() ? has_task_children : has_children) = true;
+  if (!is_in_task()) has_children = true;
   count_message(STDOUT_FILENO);
   prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
 
-void report_position_to_children() {
-  static std::array<std::atomic<std::uint64_t>, 2> reported_positions;  // Of the program and of tasks, plus 1.
-  check_child_process();
-  const Caller caller = describe_caller();
-  const std::uint64_t position =
-      caller.position != max_position ? std::max(caller.position, caller.running_positions.last) : caller.seen_position;
-  const bool is_task = caller.scope == Scope::task;
-  if ((position != 0 || is_task) && reported_positions[is_task ? 1 : 0].exchange(position + 1) != position + 1)
-    const ServerCall reply(Operation::report_position, {}, has_children ? 1 : 0);
-}
-
-bool has_started_child() { return has_children || (has_task_children && !is_task_process && is_in_task()); }
+bool has_started_child() { return has_children; }
 
 bool is_in_library(const void* address, std::initializer_list<const char*> names) {
   std::pair query(reinterpret_cast<std::uintptr_t>(address), names);

@@ -32,9 +32,6 @@ ThreadOrigin describe_new_thread(bool is_team_member);
 extern std::atomic<int> task_thread_count;
 /// A new thread calls this first.
 void set_thread_origin(const ThreadOrigin& origin);
-/// In the environment of a process that a task has started. Its value is the position of the task and
-/// Caller::running_positions, separated by spaces.
-inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.
 const char* get_server_assignment();
@@ -49,10 +46,8 @@ const Counters& get_counters();
 bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
-/// Whether code outside tasks has called that, or in a task whether any code has.
+/// Whether code outside tasks has called that.
 bool has_started_child();
-/// Precedes a message to a running child, whose file calls the server orders at the program's last known position.
-void report_position_to_children();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);

@@ -1,13 +1,11 @@
 #include "files/preload/shared_files.hpp"
 
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <bit>
 #include <cstdarg>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
 
 namespace reprise::files {
 namespace {
@@ -15,7 +13,6 @@ namespace {
 /// The size is Linux's default for vm.max_map_count. A mapping without an entry counts as never unmapped.
 constinit std::array<std::atomic<void*>, 1 << 16> mapped_addresses{};
 std::atomic<std::size_t> used_entry_count;
-DescriptorTable<bool> is_library_file;
 pid_t initial_pid = 0;
 std::atomic<bool> may_mappings_become_writable;
 
@@ -34,12 +31,6 @@ bool replace_address(void* old_address, void* new_address, std::size_t entry_cou
   return false;
 }
 
-void send_read_mapping(int descriptor, std::uint64_t address, std::uint64_t end_offset, std::uint64_t token) {
-  ReceivedReply reply;
-  call_server({Operation::report_read_mapping, describe_caller(), {descriptor}, 0, address, end_offset, token}, "", "",
-              reply);
-}
-
 void report_protection(void* address, std::size_t length, int error) {
   ReceivedReply reply;
   call_server(
@@ -51,7 +42,8 @@ void report_protection(void* address, std::size_t length, int error) {
 
 void report_mapping(int descriptor, void* address) {
   if (!is_intercepting()) return;
-  if (!is_in_task()) replace_address(nullptr, address, mapped_addresses.size());
+  if (is_in_task()) return share_with_task(descriptor);
+  replace_address(nullptr, address, mapped_addresses.size());
   const ServerCall reply(Operation::report_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
 }
 
@@ -61,29 +53,25 @@ void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset
   if (is_shared && !kind.is_from_task &&
       (kind.is_deferred || (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR))
     may_mappings_become_writable = true;
-  const std::uint64_t token = kind.is_from_task ? get_task_token(descriptor) : 0;
-  if ((kind.is_from_task && (token == 0 || !is_in_task())) || getpid() != initial_pid ||
-      !replace_address(nullptr, address, mapped_addresses.size()))
-    return;
-  send_read_mapping(descriptor, reinterpret_cast<std::uintptr_t>(address), end_offset, token);
+  if (!is_in_task() && (getpid() != initial_pid || !replace_address(nullptr, address, mapped_addresses.size()))) return;
+  ReceivedReply reply;
+  call_server({Operation::report_read_mapping,
+               describe_caller(),
+               {descriptor},
+               0,
+               reinterpret_cast<std::uintptr_t>(address),
+               end_offset},
+              "", "", reply);
 }
 
-void report_page_references(int descriptor) {
-  if (!is_in_task()) return;
-  const DescriptorKind kind = get_descriptor_kind(descriptor);
-  struct stat status {};
-  // The number of the descriptor is the address of no mapping.
-  if (kind.is_known && !kind.is_from_task && syscall(SYS_fstat, descriptor, &status) == 0)
-    send_read_mapping(descriptor, descriptor, status.st_size, 0);
-}
-
-void report_library_file(int descriptor, int flags, const void* caller_address) {
+void mark_library_file(int descriptor, int flags, const void* caller_address) {
   // HDF5 does not pass O_CLOEXEC. A forked child may have a locked copy of the lock that is_in_library() takes.
-  if ((flags & (O_ACCMODE | O_CLOEXEC)) != O_RDWR || !DescriptorTable<bool>::contains(descriptor) || is_in_task() ||
-      getpid() != initial_pid || !is_in_library(caller_address, {"/libhdf5"}))
+  if ((flags & (O_ACCMODE | O_CLOEXEC)) != O_RDWR || getpid() != initial_pid ||
+      !is_in_library(caller_address, {"/libhdf5"}))
     return;
-  is_library_file[descriptor] = true;
-  const ServerCall reply(Operation::report_library_file, {descriptor});
+  DescriptorKind kind = get_descriptor_kind(descriptor);
+  kind.is_from_library = true;
+  set_descriptor_kind(descriptor, kind);
 }
 
 }  // namespace reprise::files
@@ -121,14 +109,5 @@ int mprotect(void* address, size_t length, int protection) noexcept {
   }
   if (result == 0) report_protection(address, length, 0);
   return result;
-}
-
-int close(int descriptor) {
-  // The child of vfork() shares the table.
-  if (DescriptorTable<bool>::contains(descriptor) && is_library_file[descriptor] && getpid() == initial_pid) {
-    is_library_file[descriptor] = false;
-    const ServerCall reply(Operation::report_library_close, {descriptor});
-  }
-  return REPRISE_NEXT(close)(descriptor);
 }
 }

@@ -9,10 +9,7 @@ namespace reprise::files {
 void report_mapping(int descriptor, void* address);
 /// The same for any other mapping, which ends at `end_offset` of the file. The tasks of all launches can read it.
 void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset, bool is_shared);
-/// A pipe or a socket is about to get references to the pages of `descriptor`, which show later writes as a mapping
-/// does.
-void report_page_references(int descriptor);
-/// The code at `caller_address` has opened `descriptor` with `flags`.
-void report_library_file(int descriptor, int flags, const void* caller_address);
+/// The code at `caller_address` has opened `descriptor` with `flags`. See DescriptorKind::is_from_library.
+void mark_library_file(int descriptor, int flags, const void* caller_address);
 
 }  // namespace reprise::files

@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "files/preload/kept_snapshots.hpp"
+#include "files/preload/descriptor_kinds.hpp"
 
 namespace reprise::files {
 
@@ -58,7 +58,7 @@ SpawnActions::SpawnActions(const posix_spawn_file_actions_t* actions) : actions_
     if (action.tag == Action::Tag::fchdir) directory_ = find_source(action.descriptors.source, index);
     if (action.tag != Action::Tag::dup2) continue;
     const int source = find_source(action.descriptors.source, index);
-    renew_snapshot(source);
+    share_with_task(source);
     prepare_duplication(source);
   }
 }

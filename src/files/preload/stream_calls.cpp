@@ -4,10 +4,10 @@
 
 #include <cstdarg>
 #include <cstdio>
+#include <cwchar>
 #include <fstream>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/message_count.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -69,7 +69,6 @@ std::uint64_t measure_text(std::FILE* stream, const char* format, va_list argume
 template <class Function, class... Arguments>
 auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
   follow_replacements();
-  renew_snapshot(stream->_fileno);
   const auto result = function(arguments...);
   check_task_read(stream->_fileno);
   follow_replacements();
@@ -284,6 +283,12 @@ REPRISE_ALIAS(getc, fgetc);
 /// The inline getc_unlocked() calls this when the buffer is empty.
 int __uflow(FILE* stream) { return read_character<"__uflow">(stream); }
 
+wint_t fgetwc(FILE* stream) { return read_stream(stream, REPRISE_NEXT(fgetwc), stream); }
+REPRISE_ALIAS(getwc, fgetwc);
+wchar_t* fgetws(wchar_t* line, int size, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(fgetws), line, size, stream);
+}
+
 #define REPRISE_DEFINE_SCAN(prefix)                                                    \
   int reprise_##prefix##vfscanf(FILE* stream, const char* format, va_list arguments) { \
     return scan_stream<#prefix "vfscanf">(stream, format, arguments);                  \
@@ -302,11 +307,6 @@ REPRISE_DEFINE_SCAN(__isoc99_);
 #if __GLIBC_PREREQ(2, 38)
 REPRISE_DEFINE_SCAN(__isoc23_);
 #endif
-
-void clearerr(FILE* stream) noexcept {
-  renew_snapshot(stream->_fileno);
-  REPRISE_NEXT(clearerr)(stream);
-}
 
 size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {
   return add_to_stream(stream, item_size * item_count, REPRISE_NEXT(fwrite), items, item_size, item_count, stream);

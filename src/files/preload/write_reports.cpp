@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "files/preload/descriptor_kinds.hpp"
+
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 extern "C" {
 extern FILE* _IO_list_all;
@@ -33,23 +35,20 @@ std::uint64_t find_write_position() {
   if (counters.write_access_count == 0) return 0;
   const Caller caller = describe_caller();
   if (caller.scope != Scope::program) return 0;
-  if (counters.has_snapshot_mappings && (caller.can_wait || caller.seen_position != 0))
-    return caller.can_wait ? caller.position : caller.seen_position;
   if (caller.seen_position != 0) return caller.oldest_task_position < caller.seen_position ? caller.seen_position : 0;
-  // Another process does not know the position. Its cache is valid until the next request, which may add a mapping.
-  if (!caller.can_wait)
-    return counters.has_snapshot_mappings ? ~counters.generation.load() : counters.position_with_tasks.load();
+  if (!caller.can_wait) return counters.position_with_tasks;  // Another process does not know the position.
   return caller.has_unfinished_tasks() ? caller.position : 0;
 }
+
+bool may_send_to_child() { return is_in_task() || (has_started_child() && describe_caller().scope != Scope::runtime); }
 
 /// The write starts `backward_size` bytes before `offset`.
 void prepare_range(int descriptor, off_t offset, std::uint64_t size, std::uint64_t backward_size) {
   const std::uint64_t position = find_write_position();
-  const bool may_reach_child =
-      descriptor > STDERR_FILENO && has_started_child() && describe_caller().scope != Scope::runtime;
+  const bool may_reach_child = descriptor > STDERR_FILENO && may_send_to_child();
   struct stat status {};
   if ((position == 0 && !may_reach_child) || syscall(SYS_fstat, descriptor, &status) != 0) return;
-  if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) report_position_to_children();
+  if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) prepare_message(descriptor);
   if (position == 0 || !S_ISREG(status.st_mode)) return;
   if (offset == current_offset) {
     const bool is_append = (syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
@@ -81,7 +80,7 @@ void prepare_write(int descriptor, off_t offset, std::uint64_t size) {
 }
 
 void prepare_stream_write(FILE* stream, std::uint64_t size) {
-  if (stream->_fileno < 0 || (get_counters().write_access_count == 0 && !has_started_child())) return;
+  if (stream->_fileno < 0 || (get_counters().write_access_count == 0 && !may_send_to_child())) return;
   const int previous_error = errno;
   flockfile(stream);
   const std::uint64_t pending_size = __fpending(stream);
@@ -96,6 +95,28 @@ void prepare_stream_write(FILE* stream, std::uint64_t size) {
                   std::max<std::ptrdiff_t>(stream->_IO_read_end - start, 0));
   }
   funlockfile(stream);
+  errno = previous_error;
+}
+
+void prepare_message(int descriptor) {
+  static std::atomic<std::uint64_t> last_key;  // Most requests would repeat the previous one.
+  if (!may_send_to_child()) return;
+  check_child_process();
+  const Caller caller = describe_caller();
+  if (caller.scope != Scope::task) {
+    const std::uint64_t position = caller.position != max_position ? caller.position : caller.seen_position;
+    if (position != 0 && last_key.exchange(position) != position)
+      const ServerCall reply(Operation::report_position, {});
+    return;
+  }
+  const int previous_error = errno;
+  const FileId id = read_file_id(descriptor);
+  const std::uint64_t key = ~(std::max(caller.position, caller.running_positions.last) ^ id.second << 32U);
+  const bool is_printing = descriptor >= 0 && (id == read_file_id(STDOUT_FILENO) || id == read_file_id(STDERR_FILENO));
+  if (get_runtime_hooks() != nullptr && !caller.is_internal && !is_printing && last_key.exchange(key) != key) {
+    const ServerCall reply(Operation::report_task_message, {}, get_descriptor_kind(descriptor).is_from_task ? 1 : 0,
+                           has_started_child() ? 1 : 0);
+  }
   errno = previous_error;
 }
 

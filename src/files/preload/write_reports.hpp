@@ -13,6 +13,8 @@ inline constexpr off_t current_offset = -1;
 void prepare_write(int descriptor, off_t offset, std::uint64_t size);
 /// Call this before `size` bytes are added to `stream`, or with 0 before it is flushed.
 void prepare_stream_write(FILE* stream, std::uint64_t size);
+/// Call this before data are sent to the pipe or socket `descriptor`, or with -1 before a signal to another process.
+void prepare_message(int descriptor);
 /// The server stops the run if `descriptor` is a private copy, and `error` means that it now lacks data.
 void report_failed_write(int descriptor, int error);
 /// The same for a write that has transferred fewer bytes than it should.

@@ -51,6 +51,12 @@ void CopiedFiles::add_reader(const FileState& file, const Descriptor& reader) {
     readers_.emplace(key, Reader{{id, read_attributes(reader).modification_time}, location});
 }
 
+void CopiedFiles::check_task_readers(const FileState& file, const Access& access) {
+  const auto [first, last] = readers_.equal_range(view_.get_content_key(file));
+  for (auto reader = first; reader != last; ++reader)
+    editor_.get_task_reads().add_change(reader->second.file.id, access.caller.position);
+}
+
 void CopiedFiles::keep_inode(const FileState& original) {
   if (original.source != FileSource::original || (original.link_count < 2 && is_owned(original.location))) return;
   const std::string inode_path = view_.journal.get_inode_path(original.inode);
@@ -159,14 +165,12 @@ std::uint64_t CopiedFiles::count_links(const FileState& file) const {
   return linked_inodes_.contains({file.inode, file.modification_time}) ? 0 : 1;
 }
 
-std::vector<Mapping> CopiedFiles::select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
-                                                  const Reader& reader) const {
+std::vector<Mapping> CopiedFiles::select_mappings(const std::vector<MappedFile>& mapped_files, const Reader& reader) {
   std::vector<Mapping> mappings;
   for (const MappedFile& file : mapped_files) {
     // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
     if (!file.is_writable && file.inode == reader.file.id.second &&
-        (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs")) &&
-        !editor_.get_shared_files().is_snapshot_mapping(pid, file.address)) {
+        (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs"))) {
       mappings.push_back({file.address, file.size, file.offset});
     }
   }
@@ -182,7 +186,7 @@ std::uint64_t CopiedFiles::request_remapping(pid_t root_pid, pid_t caller_pid, b
     std::ranges::copy(list_child_pids(pid), std::back_inserter(pids));
     if (pid == caller_pid || !has_signal_handler(pid, remapping_signal)) continue;
     const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
-    const auto is_mapped = [&](const auto& entry) { return !select_mappings(pid, mapped_files, entry.second).empty(); };
+    const auto is_mapped = [&](const auto& entry) { return !select_mappings(mapped_files, entry.second).empty(); };
     if (std::ranges::any_of(new_readers, is_mapped) && kill(pid, remapping_signal) == 0) ++process_count;
   }
   if (process_count == 0) remapped_count_ = replaced_readers_.size();
@@ -196,7 +200,7 @@ std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid,
   const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
   for (std::uint64_t index = first_index; index < replaced_readers_.size(); ++index) {
     const auto& [key, reader] = replaced_readers_[index];
-    std::vector<Mapping> mappings = select_mappings(pid, mapped_files, reader);
+    std::vector<Mapping> mappings = select_mappings(mapped_files, reader);
     if (should_filter && mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0)
       continue;
     const FileState copy = find_copy(key);

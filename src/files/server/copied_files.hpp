@@ -18,9 +18,12 @@ class CopiedFiles {
   CopiedFiles(FileView& view, ViewEditor& editor, Counters& counters)
       : view_(view), editor_(editor), counters_(counters) {}
 
-  /// The program gets the descriptor `reader` for `file`.
+  /// The program or a task gets the descriptor `reader` for `file`.
   void add_reader(const FileState& file, const Descriptor& reader);
   [[nodiscard]] bool has_reader(const FileState& file) const { return readers_.contains(view_.get_content_key(file)); }
+  /// The program is about to write to `file`. See TaskReads::add_change().
+  void check_task_readers(const FileState& file, const Access& access);
+  [[nodiscard]] bool has_copy(const FileState& file) const { return copies_.contains(view_.get_content_key(file)); }
   /// The program has given `file` another hard link.
   void add_link(const FileState& file);
   /// For the writer, before it replaces `original`. Keeps its inode for restore_inodes() if a copy cannot stand for it.
@@ -80,9 +83,8 @@ class CopiedFiles {
   };
 
   [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
-  /// Those `mapped_files` of the process `pid` that must move from `reader` to its copy.
-  [[nodiscard]] std::vector<Mapping> select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
-                                                     const Reader& reader) const;
+  /// Those `mapped_files` that must move from `reader` to its copy.
+  static std::vector<Mapping> select_mappings(const std::vector<MappedFile>& mapped_files, const Reader& reader);
   void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);

@@ -49,9 +49,6 @@ bool is_direct(const FileState& file) { return file.source == FileSource::direct
 bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
 bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
-/// Stands in SharedFiles for the input with `token`, which tasks may have mapped from several locations.
-FileId get_input_id(std::uint64_t token) { return {0, token}; }
-
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
 
 /// The caller opens a FIFO itself, since that waits for the other end.
@@ -162,7 +159,12 @@ bool is_own_executable(const std::string& path) {
 }  // namespace
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
-  return copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
+  FileState file = copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
+  if (!is_task(access)) return file;
+  if (file.is_outdated) editor_.get_task_reads().report_conflict(view_.format_path(file.path));
+  if (file.source == FileSource::program && file.kind == FileKind::regular)
+    editor_.get_task_reads().check_unchanged(read_file_id(file.location), view_.format_path(file.path), access);
+  return file;
 }
 
 FileState FileCalls::resolve_name(const std::string& path, const Access& access) {
@@ -232,93 +234,32 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   return reply_directly(file);
 }
 
-bool FileCalls::needs_snapshot(const FileState& file, const Access& access) const {
-  return is_task(access) && !view_.role.are_launches_synchronous && file.source == FileSource::program &&
-         file.kind == FileKind::regular && !file.location.empty();
+std::string FileCalls::format_descriptor(const std::string& descriptor_path) const {
+  const std::string location = fs::read_symlink(descriptor_path);
+  if (!is_within(location, view_.options.private_directory)) return view_.format_path(location);
+  const FileId id = read_file_id(descriptor_path);
+  const auto change =
+      std::ranges::find_if(view_.changes, [&](const auto& entry) { return read_file_id(entry.second.location) == id; });
+  return change != view_.changes.end() ? view_.format_path(change->first) : "a removed file";
 }
 
-Descriptor FileCalls::open_snapshot(const FileState& file, int flags, const Access& access) {
-  if ((flags & O_PATH) == 0 &&
-      editor_.get_shared_files().is_shared(view_.issuing_pid, get_original_id(file), access.caller.position)) {
-    throw LaunchConflictError(fmt::format("a task reads {} while the program has it mapped or open in HDF5 for writing",
-                                          view_.format_path(file.path)));
-  }
-  return editor_.get_content_history().open_snapshot(file, access.caller.position, flags, view_.format_path(file.path));
-}
-
-std::uint64_t FileCalls::get_snapshot_token(const FileState& file) {
-  auto key = static_cast<std::uint32_t>(std::hash<std::string>()(file.path));
-  while (key == 0 || snapshot_paths_.try_emplace(key, file.path).first->second != file.path) ++key;
-  return std::uint64_t{key} << 32U |
-         static_cast<std::uint32_t>(get_original_id(file).second + file.creation_position * 0x9e3779b1U);
-}
-
-FileReply FileCalls::open_for_task(const FileState& file, int flags, const Access& access) {
-  ContentHistory& history = editor_.get_content_history();
-  const bool may_be_live =
-      (flags & live_flag) != 0 && access.pid == view_.issuing_pid &&
-      !editor_.get_shared_files().is_shared(access.pid, get_original_id(file), access.caller.position) &&
-      ::access(file.location.c_str(), R_OK) == 0;
-  const auto live_size = may_be_live ? history.find_live_size(file, access.caller.position) : std::nullopt;
-  flags &= ~live_flag;
-  return {.descriptor = live_size ? open_location(file, flags & ~O_DIRECT) : open_snapshot(file, flags, access),
-          .value = get_snapshot_token(file),
-          .status = {.is_set = live_size.has_value(),
-                     .size = live_size.value_or(0),
-                     .max_link_count = file.link_count,
-                     .snapshot_id = history.get_snapshot_id(file, access.caller.position)}};
-}
-
-std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, const Access& access) try {
-  const auto path = snapshot_paths_.find(token >> 32U);
-  if (path == snapshot_paths_.end()) return std::nullopt;
-  FileState file = resolve_path(path->second, false, access);
-  // A descriptor keeps its file if the program has given the path to another one.
-  if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return std::nullopt;
-  return file;
-} catch (const std::system_error& error) {
-  if (error.code().value() != ENOENT) throw;
-  return std::nullopt;  // A directory of the path is gone.
-}
-
-std::optional<FileState> FileCalls::find_task_input(std::uint64_t token, const Access& access) {
-  const TaskInputs::Input& input = task_inputs_.get_input(token);
-  const TaskInputs::Copy* copy = task_inputs_.find_copy(token);
-  for (const std::string& path :
-       {input.path, copy != nullptr ? snapshot_paths_.at(copy->snapshot_token >> 32U) : input.path}) {
-    FileState file = resolve_path(path, false, access);
-    if (file.is_versioned() && file.exists() && view_.get_content_key(file) == input.key) return file;
-  }
-  return std::nullopt;
+void FileCalls::add_task_descriptor(const std::string& descriptor_path, const Access& access) {
+  if (view_.role.are_launches_synchronous) return;
+  TaskReads& reads = editor_.get_task_reads();
+  const FileId id = read_file_id(descriptor_path);
+  const std::string name = format_descriptor(descriptor_path);
+  if (reads.is_open_for_writing(id)) reads.report_conflict(name);
+  reads.add_reader(id, name, access, true);
 }
 
 void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
-                                 std::uint64_t token, const Access& access) {
+                                 const Access& access) {
+  if (is_task(access)) return add_task_descriptor(descriptor_path, access);
   const std::string location = fs::read_symlink(descriptor_path);
-  SharedFiles::ReadMapping mapping{
-      read_file_id(descriptor_path), end_offset,
-      is_within(location, view_.options.private_directory) ? "a file" : view_.format_path(location), token != 0};
-  const Caller& caller = access.caller;
-  const TaskInputs::Copy* copy = is_input_token(token) ? task_inputs_.find_copy(token) : nullptr;
-  if (copy != nullptr && copy->position <= caller.position) token = copy->snapshot_token;
-  if (token != 0) {
-    const std::optional<FileState> file =
-        is_input_token(token) ? find_task_input(token, access) : find_snapshot_file(token, access);
-    if (!file) return;
-    // No task runs when the copy is made, so the mapping can move to it with those of the program.
-    if (view_.role.are_launches_synchronous) return copies_.add_reader(*file, open_path(descriptor_path, O_PATH));
-    mapping.id = is_input_token(token) ? get_input_id(token) : get_original_id(*file);
-    mapping.name = view_.format_path(file->path);
-  }
-  // The unfinished tasks of earlier launches may use the mapping too.
-  const std::uint64_t first_position = std::min(caller.oldest_task_position, caller.position);
-  const ContentHistory& history = editor_.get_content_history();
-  if (is_task(access) && !view_.role.are_launches_synchronous &&
-      ((copy != nullptr && copy->position > first_position) ||
-       history.has_changed(mapping.id, caller.position, 0, end_offset) ||
-       history.has_overwritten(mapping.id, first_position, end_offset)))
-    SharedFiles::throw_mapping_conflict(mapping.name);
-  editor_.get_shared_files().add_read_mapping(access.pid, address, std::move(mapping));
+  editor_.get_task_reads().add_read_mapping(
+      access.pid, address,
+      {read_file_id(descriptor_path), end_offset,
+       is_within(location, view_.options.private_directory) ? "a mapped file" : view_.format_path(location)});
 }
 
 void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& access) {
@@ -327,51 +268,7 @@ void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& acc
   if (deferred != deferred_files_.end()) make_writable(deferred->first, 0, access);
 }
 
-FileReply FileCalls::reply_with_renewal(FileId id, Descriptor descriptor, const FileState& file) {
-  const FileId new_id = read_file_id(get_descriptor_path(descriptor));
-  if (new_id == id) return {};
-  if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
-  return {.descriptor = std::move(descriptor)};
-}
-
-FileReply FileCalls::renew_input(const std::string& descriptor_path, std::uint64_t token, const Access& access) {
-  const TaskInputs::Copy* copy = task_inputs_.find_copy(token);
-  if (copy == nullptr) return {};
-  const FileId id = read_file_id(descriptor_path);
-  if (view_.role.are_launches_synchronous) {
-    const FileState file = copies_.find_copy(task_inputs_.get_input(token).key);
-    return file.exists() ? reply_with_renewal(id, open_location(file, O_RDONLY), file) : FileReply{};
-  }
-  if (copy->position <= access.caller.position) return renew_snapshot(descriptor_path, copy->snapshot_token, 0, access);
-  // A task of a later launch may have renewed the descriptor.
-  const std::optional<FileState> file = find_task_input(token, access);
-  if (!file || read_attributes(open_path(descriptor_path, O_PATH)) == *file) return {};
-  return reply_with_renewal(id, open_file(file->path, O_RDONLY, 0, access).descriptor, *file);
-}
-
-FileReply FileCalls::renew_snapshot(const std::string& descriptor_path, std::uint64_t token, int flags,
-                                    const Access& access) {
-  if (is_input_token(token)) return renew_input(descriptor_path, token, access);
-  const std::optional<FileState> found_file = find_snapshot_file(token, access);
-  if (!found_file && snapshot_paths_.contains(token >> 32U) && !view_.role.are_launches_synchronous) {
-    throw LaunchConflictError(fmt::format("tasks keep {} open, which the program has renamed or removed",
-                                          view_.format_path(snapshot_paths_.at(token >> 32U))));
-  }
-  if (!found_file) return {};
-  const FileState& file = *found_file;
-  if (flags == O_PATH) return {.descriptor = open_snapshot(file, O_PATH, access)};
-  FileReply reply = reply_with_renewal(read_file_id(descriptor_path), open_snapshot(file, O_RDONLY, access), file);
-  ContentHistory& history = editor_.get_content_history();
-  reply.status.snapshot_id = history.get_snapshot_id(file, access.caller.position);
-  if (const auto change_time = history.find_current_change_time(file, access.caller.position)) {
-    reply.text = file.location;
-    reply.value = *change_time;
-  }
-  return reply;
-}
-
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
-  if (needs_snapshot(file, access)) return open_snapshot(file, flags, access);
   if (file.source == FileSource::program && (flags & O_PATH) == 0) view_.require_content(file, access);
   if (const std::string* placeholder = attributes_.find_placeholder(file)) return open_path(*placeholder, flags);
   // The journal gets the content of an output only when the writer reads it.
@@ -417,8 +314,6 @@ Descriptor FileCalls::open_output(const FileState& file, int flags) {
 }
 
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
-  const int live_flags = flags & live_flag;
-  flags &= ~live_flag;
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
@@ -443,7 +338,6 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && needs_snapshot(file, access)) return open_for_task(file, flags | live_flags, access);
   if (!is_writing && attributes_.find_earlier_file(file, access, false) != nullptr)
     return reply_with_reader(
         Outcome::done, open_path(*attributes_.find_earlier_file(view_.record_read(file, access), access, true), flags),
@@ -460,12 +354,6 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
       errno != ENOENT)
     throw_errno(errno);
   const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
-  if (may_only_read && needs_snapshot(file, access)) {
-    FileReply reply = open_for_task(file, (flags & ~(O_ACCMODE | O_CREAT)) | live_flags, access);
-    deferred_files_[read_file_id(get_descriptor_path(reply.descriptor))] = file;
-    reply.outcome = Outcome::deferred;
-    return reply;
-  }
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
     Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
@@ -473,10 +361,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     record_output_attributes(view_, file, access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
-    FileReply reply = reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
-    if (is_task(access) && file.source == FileSource::program && !view_.role.is_sequential)
-      reply.value = get_snapshot_token(file);
-    return reply;
+    return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
   }
   if (!is_task(access)) return open_for_writing(file, flags, mode, access);
   prepare_direct_change(file);
@@ -485,13 +370,18 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
                                        const Access& access) {
-  if (file.is_versioned() && is_task(access))
-    return {outcome, std::move(descriptor), "", task_inputs_.add_input({view_.get_content_key(file), file.path})};
-  if (file.is_versioned()) {
-    copies_.add_reader(file, descriptor);
-    read_files_[read_file_id(get_descriptor_path(descriptor))] = file;
-  } else if (!is_task(access) && !read_files_.empty()) {
-    read_files_.erase(read_file_id(get_descriptor_path(descriptor)));
+  const FileId id = read_file_id(get_descriptor_path(descriptor));
+  if (file.is_versioned()) copies_.add_reader(file, descriptor);
+  if (!is_task(access) && file.is_versioned()) {
+    read_files_[id] = file;
+  } else if (!is_task(access)) {
+    read_files_.erase(id);
+  } else if (file.source != FileSource::task && !view_.role.are_launches_synchronous) {
+    // The task may keep the descriptor for later ones, which must see the copy.
+    TaskReads& reads = editor_.get_task_reads();
+    if (file.is_versioned() ? copies_.has_copy(file) : reads.is_open_for_writing(id))
+      reads.report_conflict(view_.format_path(file.path));
+    reads.add_reader(id, view_.format_path(file.path), access);
   }
   return {outcome, std::move(descriptor)};
 }
@@ -508,6 +398,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
   const bool is_truncated = (flags & O_TRUNC) != 0;
   if ((flags & (O_TRUNC | O_EXCL)) == 0) copies_.add_continued_file(file);
   if (file.exists()) {
+    if (file.is_versioned()) copies_.check_task_readers(file, access);
     // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
     const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
     const FileState source = is_truncated ? file : view_.require_content(file, access);
@@ -522,14 +413,10 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     if (file.is_versioned()) {
       copies_.add_copy(file, is_truncated, access);
       if (is_unread && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) copies_.add_appended_file(file);
-      const TaskInputs::Copy copy{get_snapshot_token(view_.resolve_path(file.path, false, internal_access)),
-                                  access.caller.position};
-      if (const std::uint64_t token = task_inputs_.add_copy(view_.get_content_key(file), copy))
-        editor_.get_shared_files().check_change(get_input_id(token), 0, access.caller.position);
     }
     // Tasks may read through a descriptor of the program, which now moves to the empty file.
-    if (is_truncated && !is_unread && view_.oldest_task_position < access.caller.position)
-      editor_.get_content_history().keep_range(get_descriptor_path(descriptor), access.caller.position, 0, 0);
+    if (is_truncated && !is_unread)
+      editor_.get_task_reads().add_change(read_file_id(get_descriptor_path(descriptor)), access.caller.position);
   } else {
     editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
       descriptor = open_path(location, flags | O_CREAT | O_EXCL, mode);
@@ -606,14 +493,12 @@ FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool
   auto replacement = copies_.find_replacement(pid, first_index, must_be_mapped);
   if (!replacement) return {};
   auto& [replaced_file, index, copy, mappings] = *replacement;
+  TaskReads& reads = editor_.get_task_reads();
   for (const Mapping& mapping : mappings) {
-    SharedFiles::ReadMapping* read_mapping = editor_.get_shared_files().find_read_mapping(pid, mapping.address);
+    TaskReads::ReadMapping* read_mapping = reads.find_read_mapping(pid, mapping.address);
     if (read_mapping == nullptr) continue;
     read_mapping->id = read_file_id(get_descriptor_path(copy));
-    if (pid == view_.issuing_pid && !view_.role.are_launches_synchronous &&
-        editor_.get_content_history().has_changed(read_mapping->id, view_.oldest_task_position, 0,
-                                                  read_mapping->end_offset))
-      SharedFiles::throw_mapping_conflict(read_mapping->name);
+    if (reads.get_change_position(read_mapping->id) != 0) reads.report_conflict(read_mapping->name);
   }
   mappings.emplace_back();
   return {deferred_files_.contains(replaced_file.id) ? Outcome::deferred : Outcome::done, std::move(copy),
@@ -694,11 +579,11 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   if (deferred == deferred_files_.end()) return {};
   const FileState file = find_open_file(deferred->second, access);
   if (file.kind != FileKind::regular && (flags & precaution_flag) != 0) return {};
-  // SQLite takes the journal of the program's transaction for that of a crash unless it has the same inode open.
-  if ((flags & record_lock_flag) != 0 && needs_snapshot(file, access))
-    throw LaunchConflictError(
-        fmt::format("a task locks {}, which code outside tasks has written", view_.format_path(file.path)));
-  flags = (flags & ~(O_ACCMODE | precaution_flag | record_lock_flag)) | O_RDWR;
+  // SQLite opens a database for writing, although a task only queries it.
+  if ((flags & read_lock_flag) != 0 && is_task(access) && file.source == FileSource::program &&
+      !view_.role.is_sequential)
+    return {};
+  flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
   return open_for_writing(file, flags, 0, access);
@@ -724,14 +609,9 @@ void FileCalls::check_task_write(const std::string& descriptor_path) {
 }
 
 void FileCalls::check_failed_write(const std::string& descriptor_path, int error) const {
-  const std::string location = fs::read_symlink(descriptor_path);
-  if (!is_within(location, view_.options.private_directory)) return;
-  const FileId id = read_file_id(descriptor_path);
-  const auto change =
-      std::ranges::find_if(view_.changes, [&](const auto& entry) { return read_file_id(entry.second.location) == id; });
+  if (!is_within(fs::read_symlink(descriptor_path).native(), view_.options.private_directory)) return;
   throw_disk_error(error,
-                   fmt::format("cannot write this node's copy of {} in {}: {}",
-                               change != view_.changes.end() ? view_.format_path(change->first) : "a removed file",
+                   fmt::format("cannot write this node's copy of {} in {}: {}", format_descriptor(descriptor_path),
                                view_.options.private_directory, std::generic_category().message(error)));
 }
 
@@ -758,10 +638,9 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     editor_.get_directory_attributes().prepare_mode_change(file);
   }
   if (file.is_directory()) return {.descriptor = open_directory(file, O_PATH, access)};
-  if (is_changing && file.source == FileSource::program && file.kind == FileKind::regular &&
-      view_.oldest_task_position < access.caller.position) {
-    editor_.get_content_history().keep_range(file.location, access.caller.position, 0, 0);
-  }
+  const bool is_program_file = file.source == FileSource::program && file.kind == FileKind::regular;
+  if (is_changing && is_program_file)
+    editor_.get_task_reads().add_change(read_file_id(file.location), access.caller.position);
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
   if (const std::string* location = attributes_.find_earlier_file(file, access, false))
@@ -769,19 +648,10 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
     return {.descriptor = create_memory_file({})};
   const FileAttributes attributes = attributes_.get_attributes(file);
-  const FileId snapshot_id = needs_snapshot(file, access)
-                                 ? editor_.get_content_history().get_snapshot_id(file, access.caller.position)
-                                 : FileId{};
-  if (snapshot_id != FileId{}) {
-    // Only the file itself has its group and its extended attributes.
-    Descriptor snapshot = open_snapshot(file, O_PATH, access);
-    const FileAttributes launch = read_attributes(snapshot);
-    return {.descriptor = launch.mode == file.mode ? open_location(file, O_PATH) : std::move(snapshot),
-            .status = {true, launch.mode, launch.size, launch.modification_time, file.link_count, snapshot_id}};
-  }
+  const bool may_change = (is_version && file.source == FileSource::original) || (is_program_file && is_task(access));
   return {.descriptor = open_unread_file(file, O_PATH, access),
-          .status = {is_version && file.source == FileSource::original, attributes.mode, attributes.size,
-                     attributes.modification_time, copies_.count_links(file)}};
+          .status = {may_change, attributes.mode, attributes.size, attributes.modification_time,
+                     copies_.count_links(file)}};
 }
 
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
@@ -807,11 +677,8 @@ FileReply FileCalls::locate_file(const std::string& path, int flags, const Acces
   }
   if (flags == 0) file.linked_path.clear();  // ProgramIdentity compares a library.
   const bool is_generated = file.source != FileSource::original;
-  if (needs_snapshot(file, access)) {
-    std::string location =
-        editor_.get_content_history().locate_snapshot(file, access.caller.position, view_.format_path(file.path));
-    if (!location.empty()) return {.text = std::move(location), .value = is_generated};
-  }
+  if (is_task(access) && file.source == FileSource::program)
+    editor_.get_task_reads().add_reader(read_file_id(file.location), view_.format_path(file.path), access, true);
   if (file.source == FileSource::output) file = view_.require_content(file, access);
   if (flags == X_OK && !is_task(access) && is_statically_linked(file.location)) {
     throw Error(

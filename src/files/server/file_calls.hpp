@@ -4,7 +4,6 @@
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
 #include "files/server/program_fifos.hpp"
-#include "files/server/task_inputs.hpp"
 
 namespace reprise::files {
 
@@ -55,11 +54,13 @@ class FileCalls {
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
 
-  /// See Operation::renew_snapshot.
-  FileReply renew_snapshot(const std::string& descriptor_path, std::uint64_t token, int flags, const Access& access);
-  /// See Operation::report_read_mapping. `token` is 0 for a descriptor of the program.
+  /// See Operation::share_descriptor.
+  void add_task_descriptor(const std::string& descriptor_path, const Access& access);
+  /// See Operation::report_read_mapping.
   void add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
-                        std::uint64_t token, const Access& access);
+                        const Access& access);
+  /// The name of the file of `descriptor_path` in a message.
+  [[nodiscard]] std::string format_descriptor(const std::string& descriptor_path) const;
   /// Replaces the file of a deferred descriptor with `inode` by a copy, to which its mappings then move.
   void make_mapped_file_writable(std::uint64_t inode, const Access& access);
 
@@ -100,31 +101,13 @@ class FileCalls {
   /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
   void refuse_task_change(const std::string& path, const std::string& message);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
-  /// Whether `access` reads `file` through the ContentHistory.
-  [[nodiscard]] bool needs_snapshot(const FileState& file, const Access& access) const;
-  Descriptor open_snapshot(const FileState& file, int flags, const Access& access);
-  /// For Operation::open. The result has a snapshot, or a live descriptor if `flags` permit one.
-  FileReply open_for_task(const FileState& file, int flags, const Access& access);
-  /// Returns the file of `token`, or nothing if the task of `access` sees another one at that path.
-  std::optional<FileState> find_snapshot_file(std::uint64_t token, const Access& access);
-  /// Returns the original or output with the input token `token`, or nothing if the task of `access` sees it at no
-  /// known path.
-  std::optional<FileState> find_task_input(std::uint64_t token, const Access& access);
-  /// As renew_snapshot(), for an input token.
-  FileReply renew_input(const std::string& descriptor_path, std::uint64_t token, const Access& access);
-  /// The reply makes `descriptor` of `file` replace a task's descriptor of `id`, unless both have the same inode.
-  FileReply reply_with_renewal(FileId id, Descriptor descriptor, const FileState& file);
-  /// Identifies the path and the inode of the program's `file`. It is never 0.
-  std::uint64_t get_snapshot_token(const FileState& file);
 
   FileView& view_;
   ViewEditor& editor_;
   CopiedFiles& copies_;
   AttributeChanges& attributes_;
   Counters& counters_;
-  TaskInputs task_inputs_{counters_};
   ProgramFifos fifos_{view_};
-  std::map<std::uint32_t, std::string> snapshot_paths_;  ///< By the upper half of their tokens.
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.

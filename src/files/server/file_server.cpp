@@ -7,6 +7,9 @@
 #include <sys/mman.h>
 #include <sys/un.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "files/process_status.hpp"
 #include "files/server/abandoned_names.hpp"
 #include "files/server/container_mounts.hpp"
@@ -103,6 +106,22 @@ std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
 
 std::string read_peer_file(pid_t pid, int descriptor) {
   return read_bytes(open_path(get_peer_descriptor_path(pid, descriptor), O_RDONLY));
+}
+
+/// Whether a process at or below `pid` uses the server `address`, and code outside tasks has started it. The process
+/// `issuing_pid` and its ancestors do not count, nor its descendants unless `has_children`.
+bool has_program_process(pid_t pid, pid_t issuing_pid, const std::string& address, bool has_children) {
+  if (pid == issuing_pid && !has_children) return false;
+  pid_t ancestor_pid = issuing_pid;
+  while (ancestor_pid > 1 && ancestor_pid != pid) ancestor_pid = read_parent_pid(ancestor_pid);
+  std::ostringstream environment;
+  environment << std::ifstream(fmt::format("/proc/{}/environ", pid)).rdbuf();
+  const std::string variables = environment.str();
+  if (variables.find(task_process_variable) != std::string::npos) return false;
+  return (ancestor_pid != pid && variables.find(address) != std::string::npos) ||
+         std::ranges::any_of(list_child_pids(pid), [&](pid_t child_pid) {
+           return has_program_process(child_pid, issuing_pid, address, has_children);
+         });
 }
 
 std::string extend_inherited_variable(const char* name, const std::string& value) {
@@ -376,7 +395,7 @@ void FileServer::update_position(Caller& caller) {
   if (caller.scope == Scope::task) return;
   issuing_thread_ = caller;
   if (caller.scope != Scope::program) return;  // The runtime's own requests do not say which tasks have finished.
-  editor_.get_shared_files().remove_exited_processes(caller.position);
+  editor_.get_task_reads().remove_exited_processes(caller.position);
   editor_.release_task_states(caller.oldest_task_position);
   contexts_.release_contexts(caller.oldest_task_position);
   counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
@@ -385,9 +404,9 @@ void FileServer::update_position(Caller& caller) {
 void FileServer::record_task_message(const Request& request) {
   const Caller& caller = request.caller;
   task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
-  child_message_positions_.erase(child_message_positions_.begin(),
-                                 child_message_positions_.lower_bound(caller.oldest_task_position));
-  if (request.flags != 0 && !caller.is_internal) child_message_positions_.insert(caller.position);
+  if (request.flags != 0 || view_.role.are_launches_synchronous) return;
+  if (has_program_process(getpid(), request.pid, address_, request.value != 0))
+    throw LaunchConflictError("a task may be using a process of the program, which sees the program's later changes");
 }
 
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
@@ -451,7 +470,7 @@ FileReply FileServer::handle_request(Request request) {
   update_position(caller);
   check_task_directories(request);
   const Access access = describe_access(request);
-  if (request.operation >= Operation::renew_snapshot && request.operation <= Operation::report_failed_write)
+  if (request.operation >= Operation::share_descriptor && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
   const bool has_path = request.operation <= Operation::traverse_tree;
   if (const auto mounts = has_path ? ContainerMounts::read_mounts(request.pid) : std::nullopt)
@@ -472,7 +491,9 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::enter_task_directory:
       return enter_task_directory(request);
     case Operation::report_position:
-      if (caller.scope == Scope::task && request.pid == view_.issuing_pid) record_task_message(request);
+      return {};
+    case Operation::report_task_message:
+      if (request.pid == view_.issuing_pid) record_task_message(request);
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
@@ -588,40 +609,37 @@ FileReply FileServer::handle_container_request(Request request, Access access, c
 
 FileReply FileServer::handle_descriptor_request(const Request& request, const Access& access) {
   const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
-  ContentHistory& history = editor_.get_content_history();
+  TaskReads& reads = editor_.get_task_reads();
+  const std::uint64_t position = access.caller.position;
   switch (request.operation) {
-    case Operation::renew_snapshot:
-      return calls_.renew_snapshot(location, request.value, request.flags, access);
+    case Operation::share_descriptor:
+      calls_.add_task_descriptor(location, access);
+      return {};
     case Operation::report_read_mapping:
-      calls_.add_read_mapping(location, request.value, request.size, request.token, access);
+      calls_.add_read_mapping(location, request.value, request.size, access);
       return {};
     case Operation::report_extended_mapping:
-      if (SharedFiles::ReadMapping* mapping =
-              editor_.get_shared_files().find_read_mapping(request.pid, request.value)) {
-        if (mapping->is_snapshot) SharedFiles::throw_mapping_conflict(mapping->name);
+      if (TaskReads::ReadMapping* mapping = reads.find_read_mapping(request.pid, request.value))
         mapping->end_offset = unknown_size;
-      }
       return {};
     case Operation::report_protection:
       record_protection(request, access);
       return {};
     case Operation::check_task_read:
-      if (view_.role.are_launches_synchronous ||
-          !history.has_changed(read_file_id(location), access.caller.position, request.value, request.size))
-        return {};
-      throw LaunchConflictError(
-          "a task reads through a descriptor of the program, whose file has changed since its launch");
+      reads.check_unchanged(read_file_id(location), calls_.format_descriptor(location), access);
+      return {};
     case Operation::check_task_write:
       calls_.check_task_write(location);
       return {};
     case Operation::prepare_write:
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
-      return {.value = prepare_write(location, request.value, request.size, access)};
+      return {.value =
+                  reads.add_change(read_file_id(location), position, request.size != 0 ? request.value : unknown_size)};
     case Operation::report_mapping:
+      reads.add_write_mapping(request.pid, request.value, read_file_id(location), position);
+      return {};
     case Operation::report_unmapping:
-    case Operation::report_library_file:
-    case Operation::report_library_close:
-      record_shared_file(request);
+      reads.remove_mapping(request.pid, request.value, position);
       return {};
     case Operation::count_links:
       return {.value = calls_.count_links(location)};
@@ -643,14 +661,6 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   }
 }
 
-std::uint64_t FileServer::prepare_write(const std::string& location, std::uint64_t offset, std::uint64_t size,
-                                        const Access& access) {
-  const std::uint64_t position = access.caller.position;
-  const std::uint64_t mapped_size =
-      editor_.get_shared_files().check_change(read_file_id(location), size != 0 ? offset : unknown_size, position);
-  return std::max(mapped_size, editor_.get_content_history().keep_range(location, position, offset, size));
-}
-
 void FileServer::record_protection(const Request& request, const Access& access) {
   for (const MappedFile& file : list_shared_mappings(request.pid)) {
     if (file.address >= request.value + request.size || request.value >= file.address + file.size) continue;
@@ -658,27 +668,10 @@ void FileServer::record_protection(const Request& request, const Access& access)
     if (request.flags != 0) {
       calls_.make_mapped_file_writable(file.inode, access);
     } else if (id.second == file.inode && !is_system_path(file.path)) {
-      editor_.get_content_history().add_mapped_file(file.path);
-      editor_.get_shared_files().add_mapping(request.pid, file.address, id, access.caller.position);
-      if (view_.oldest_task_position < access.caller.position || counters_->has_snapshot_mappings)
-        prepare_write(file.path, file.offset, file.size, access);
+      editor_.get_task_reads().add_change(id, access.caller.position, file.offset);
+      editor_.get_task_reads().add_write_mapping(request.pid, file.address, id, access.caller.position);
     }
   }
-}
-
-void FileServer::record_shared_file(const Request& request) {
-  SharedFiles& files = editor_.get_shared_files();
-  const int descriptor = request.directories[0];
-  const std::uint64_t position = request.caller.position;
-  if (request.operation == Operation::report_library_file)
-    return files.add_descriptor(request.pid, descriptor, position);
-  if (request.operation == Operation::report_library_close)
-    return files.remove_descriptor(request.pid, descriptor, position);
-  if (request.operation == Operation::report_unmapping)
-    return files.remove_mapping(request.pid, request.value, position);
-  const FileId id = read_file_id(get_peer_descriptor_path(request.pid, descriptor));
-  editor_.get_content_history().add_mapped_file(get_peer_descriptor_path(request.pid, descriptor));
-  if (request.caller.scope == Scope::program) files.add_mapping(request.pid, request.value, id, position);
 }
 
 std::uint64_t FileServer::find_change_position(const Request& request, const std::string& path, const Access& access,
@@ -687,7 +680,6 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
   const bool is_listing = request.operation == Operation::list_directory;
   constexpr std::array lookups{Operation::look_up, Operation::locate, Operation::canonicalize};
   if (!is_read && !is_listing && std::ranges::count(lookups, request.operation) == 0) return 0;
-  const bool is_program_child = request.caller.scope == Scope::program && request.pid != view_.issuing_pid;
   std::vector<FileState> files;
   const FileState file = view_.resolve_path(path, true, access, &files);
   files.push_back(file);
@@ -698,9 +690,9 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
     }
   };
   for (const FileState& entry : files) {
-    // A thread must wait for an output anyway. A child would wait for one that follows the task which it serves.
+    // A thread must wait for an output anyway.
     if (const auto states = view_.states_for_tasks.find(entry.path);
-        states != view_.states_for_tasks.end() && (entry.source != FileSource::output || is_program_child))
+        states != view_.states_for_tasks.end() && entry.source != FileSource::output)
       add_states(states->second);
   }
   if (is_listing) {
@@ -709,9 +701,10 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
     }
   }
   if (is_listing || file.source != FileSource::program || file.kind != FileKind::regular) return position;
-  if (is_read && editor_.get_shared_files().is_shared(request.pid, get_original_id(file), request.caller.position))
+  const FileId id = read_file_id(file.location);
+  if (is_read && editor_.get_task_reads().is_open_for_writing(id))
     return std::min(request.caller.position, last_position);
-  return std::max(position, editor_.get_content_history().get_end_position(file, last_position));
+  return std::max(position, editor_.get_task_reads().get_change_position(id, last_position));
 }
 
 std::uint64_t FileServer::find_directory_change(const Request& request, std::uint64_t last_position) {
@@ -745,11 +738,6 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
     // Each of those tasks may be waiting for a thread of its own, so this one cannot wait for their end.
     is_conflict = find_position(internal_access, last_position) > first_position ||
                   find_position(access, last_position) > first_position;
-  } else if (const auto sender = child_message_positions_.lower_bound(view_.oldest_task_position);
-             caller.scope == Scope::program && request.pid != view_.issuing_pid &&
-             sender != child_message_positions_.end()) {
-    // A child of the program may serve the unfinished task `sender`. It has a directory and variables of its own.
-    is_conflict = find_change_position(request, path, internal_access, max_position) > *sender;
   } else if (caller.seen_position != 0 && caller.has_unfinished_tasks() && request.have_tasks_finished != true) {
     position = find_position(internal_access, max_position);
     is_conflict = position != 0 && request.have_tasks_finished == false;

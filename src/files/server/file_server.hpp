@@ -73,7 +73,7 @@ class FileServer {
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   void perform_maintenance();
   void apply_next_role();
-  /// The task of `request` writes to a pipe or a socket.
+  /// See Operation::report_task_message.
   void record_task_message(const Request& request);
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
@@ -97,12 +97,8 @@ class FileServer {
                                      std::uint64_t last_position);
   /// The same for the working directory.
   std::uint64_t find_directory_change(const Request& request, std::uint64_t last_position);
-  void record_shared_file(const Request& request);
   /// See Operation::report_protection.
   void record_protection(const Request& request, const Access& access);
-  /// See Operation::prepare_write.
-  std::uint64_t prepare_write(const std::string& location, std::uint64_t offset, std::uint64_t size,
-                              const Access& access);
   FileReply handle_output_request(const Request& request);
   FileReply locate_executable(const std::string& path, const Access& access);
   FileReply start_execution(const Request& request);
@@ -154,8 +150,7 @@ class FileServer {
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
   std::string last_used_path_;
-  std::uint64_t task_message_position_ = 0;          ///< Of the latest task that has written to a pipe or a socket.
-  std::set<std::uint64_t> child_message_positions_;  ///< Of such tasks, once the program has a child.
+  std::uint64_t task_message_position_ = 0;  ///< Of the latest task that has written to a pipe or a socket.
   std::chrono::steady_clock::time_point next_prefix_update_time_;
   std::jthread thread_;
 };

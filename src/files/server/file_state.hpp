@@ -56,13 +56,7 @@ struct FileState : FileAttributes {
   bool is_remote = false;     ///< An output that this process knows only from the notes and records of the writer.
   bool may_exist_elsewhere = false;  ///< It seems absent, but may be an output that only another machine has.
 
-  std::uint64_t creation_position = 0;  ///< Where the program's file got its path. Inode numbers are reused.
-  /// Of a copy of the program's file that is kept for tasks.
-  struct Origin {
-    FileId id;
-    std::uint64_t record_count = 0;  ///< Of the ContentHistory, when the copy was made.
-  };
-  std::optional<Origin> origin{};
+  bool is_outdated = false;   ///< A task sees the path as at its launch, but the content of that time is gone.
   std::string linked_path{};  ///< The path of the call, if it has followed symbolic links, and only original ones.
 
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }

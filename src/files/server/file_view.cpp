@@ -249,7 +249,6 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
             entry.location,
             entry.first_path,
             entry.version};
-    file.creation_position = entry.end_position;
   } else if (!directory.is_directory()) {
     return file;
   } else if (directory.source == FileSource::output || directory.source == FileSource::task) {

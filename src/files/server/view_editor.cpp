@@ -12,9 +12,6 @@
 namespace reprise::files {
 namespace {
 
-/// Every node would copy a large original that the program removes. A task that reads one stops the run.
-constexpr std::uint64_t max_copied_unread_bytes = std::uint64_t{64} << 20;
-
 /// `change` is another name for the program's file `source`.
 void copy_origin(const FileView::Change& source, FileView::Change& change) {
   change.copied_key = source.copied_key;
@@ -52,16 +49,14 @@ void ViewEditor::add_task_state(FileView::TaskState state) {
 }
 
 std::uint64_t ViewEditor::get_last_task_change(std::uint64_t position) const {
-  if (shared_files_.has_write_mappings()) return position;
   return std::max(
-      content_history_.get_last_position(),
+      task_reads_.get_last_change_position(position),
       task_state_paths_.empty() ? 0 : view_.states_for_tasks.at(task_state_paths_.back()).back().end_position);
 }
 
 void ViewEditor::release_task_states(std::uint64_t position) {
   view_.oldest_task_position = position;
-  content_history_.release_records(position);
-  shared_files_.release_uses(position);
+  task_reads_.release_changes(position);
   for (; !task_state_paths_.empty(); task_state_paths_.pop_front()) {
     const auto states = view_.states_for_tasks.find(task_state_paths_.front());
     const FileView::TaskState& state = states->second.front();
@@ -103,17 +98,17 @@ void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_positio
   FileState state = file;
   state.location.clear();
   if (file.exists() && !file.is_directory() && !file.location.empty()) {
-    const bool may_copy =
-        file.source == FileSource::program || file.size <= max_copied_unread_bytes || view_.usages[file.path].is_read;
     const std::string location = private_files_.allocate_location();
-    try {
-      if (is_modified || link(file.location.c_str(), location.c_str()) != 0) {
-        if (may_copy) copy_file(file.location, location, file.path);
-        state.origin = {read_file_id(file.location), content_history_.get_record_count()};
-      }
-    } catch (const std::runtime_error&) {  // It matters only if a task reads the file.
+    if (!is_modified && link(file.location.c_str(), location.c_str()) == 0) {
+      state.location = location;
+    } else if (file.kind == FileKind::symlink) {
+      std::error_code error;
+      std::filesystem::copy_symlink(file.location, location, error);
+      if (!error) state.location = location;
+    } else if (view_.role.are_launches_synchronous) {
+      return;  // Another thread of the program makes the change, possibly for the running task.
     }
-    if (read_attributes(location).exists()) state.location = location;
+    state.is_outdated = state.location.empty();
     if (!file.is_kept && file.location == file.first_path && read_attributes(file.location) != file) {
       unlink(location.c_str());  // The writer was faster.
       return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), end_position, is_modified);
@@ -232,6 +227,7 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
                                  view_.format_path(file.path), error.what()));
   }
   const std::string& final_location = is_writer ? file.path : location;
+  task_reads_.forget_file(read_file_id(final_location));
   set_change(file.path,
              {.kind = read_attributes(final_location).kind, .location = final_location, .is_temporary = is_temporary});
 }
@@ -280,9 +276,8 @@ void ViewEditor::detach_copy(const std::string& path) {
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
   if (view_.role.is_writer()) real_files_.check_epoch();
-  if ((open_flags & O_TRUNC) != 0) shared_files_.check_change(read_file_id(file.location), 0, access.caller.position);
-  if ((open_flags & O_TRUNC) != 0 && view_.oldest_task_position < access.caller.position)
-    content_history_.keep_range(file.location, access.caller.position, 0, unknown_size);
+  task_reads_.add_change(read_file_id(file.location), access.caller.position,
+                         (open_flags & O_TRUNC) != 0 ? 0 : unknown_size);
   ++change_count_;
   ++counters_.write_access_count;
 }

@@ -3,13 +3,12 @@
 #include <bitset>
 #include <functional>
 
-#include "files/server/content_history.hpp"
 #include "files/server/directory_attributes.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/output_history.hpp"
-#include "files/server/shared_files.hpp"
 #include "files/server/system_files.hpp"
+#include "files/server/task_reads.hpp"
 
 namespace reprise::files {
 
@@ -20,8 +19,7 @@ class ViewEditor {
   ViewEditor(FileView& view, Counters& counters) : view_(view), counters_(counters) {}
 
   PrivateFiles& get_private_files() { return private_files_; }
-  ContentHistory& get_content_history() { return content_history_; }
-  SharedFiles& get_shared_files() { return shared_files_; }
+  TaskReads& get_task_reads() { return task_reads_; }
   OutputHistory& get_output_history() { return output_history_; }
   DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
   RealFiles& get_real_files() { return real_files_; }
@@ -137,8 +135,7 @@ class ViewEditor {
   FileView& view_;
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
-  ContentHistory content_history_{private_files_, counters_};
-  SharedFiles shared_files_{view_, counters_};
+  TaskReads task_reads_{view_, counters_};
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};

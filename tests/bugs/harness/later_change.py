@@ -17,12 +17,12 @@ def check_later_change(scenario: Scenario, kind: str, has_launcher: bool = True)
     return process.wait_for_exit().result == (0, EXPECTED_OUTPUT), EXPECTED_OUTPUT, process.describe_result()
 
 
-def check_changing_input(scenario: Scenario, kind: str, should_wait: bool, may_restart: bool = True) -> Verdict:
+def check_changing_input(scenario: Scenario, kind: str, should_wait: bool) -> Verdict:
     """Runs programs/changing_input.py."""
     expected_output = "1 2 3 4 5 6\n"
     command = [PYTHON, scenario.copy_source("changing_input.py"), kind, *(["wait"] if should_wait else [])]
     process = scenario.complete_run("--nodes 2 --workers 3", command, scenario.create_directory(kind))
-    is_right = process.result == (0, expected_output) and (may_restart or "epoch 2" not in process.error)
+    is_right = process.result == (0, expected_output)
     return is_right, f"{expected_output!r} for {kind}", process.describe_result()
 
 

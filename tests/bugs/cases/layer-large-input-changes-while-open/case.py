@@ -12,7 +12,7 @@ from harness.verdict import Verdict
 
 def check_kinds(scenario: Scenario) -> Verdict:
     kinds = ("overwrite", "append", "append-child")
-    verdicts = [check_changing_input(scenario, kind, scenario.is_control, may_restart=False) for kind in kinds]
+    verdicts = [check_changing_input(scenario, kind, scenario.is_control) for kind in kinds]
     return min(verdicts, key=lambda verdict: verdict[0] is True)
 
 

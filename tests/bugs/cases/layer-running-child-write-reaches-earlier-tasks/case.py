@@ -6,4 +6,4 @@ Control: `main` waits for each launch.
 from harness.later_change import check_changing_input
 from harness.scenario import run_scenario
 
-run_scenario(lambda scenario: check_changing_input(scenario, "running-child", scenario.is_control, may_restart=False))
+run_scenario(lambda scenario: check_changing_input(scenario, "running-child", scenario.is_control))

@@ -1,0 +1,124 @@
+#include "files/server/task_reads.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+
+void TaskReads::report_conflict(const std::string& name) const {
+  if (view_.role.are_launches_synchronous) return;
+  throw LaunchConflictError(
+      fmt::format("tasks use {}, which code outside tasks changes or has open for writing", name));
+}
+
+void TaskReads::check_unchanged(FileId id, const std::string& name, const Access& access) const {
+  if (get_change_position(id) > access.caller.position) report_conflict(name);
+}
+
+void TaskReads::add_reader(FileId id, const std::string& name, const Access& access, bool is_permanent) {
+  if (view_.role.are_launches_synchronous) return;
+  check_unchanged(id, name, access);
+  // A process that one task has started may serve any later one.
+  const std::uint64_t position = is_permanent || access.pid != view_.issuing_pid
+                                     ? max_position
+                                     : std::max(access.caller.position, access.caller.running_positions.last);
+  Reader& reader = readers_[id];
+  reader = {std::max(reader.last_position, position), name};
+}
+
+void TaskReads::forget_file(FileId id) {
+  readers_.erase(id);
+  closed_ids_.erase(id);
+}
+
+bool TaskReads::is_open(FileId id, bool is_writable) const {
+  return std::ranges::any_of(list_open_files(view_.issuing_pid, view_.issuing_pid),
+                             [&](const OpenFile& file) { return file.id == id && file.is_writable == is_writable; });
+}
+
+bool TaskReads::is_open_for_writing(FileId id) {
+  if (closed_ids_.contains(id)) return false;
+  const auto is_mapped = [&](const auto& entry) { return entry.second == id; };
+  if (std::ranges::any_of(write_mappings_, is_mapped) || is_open(id, true)) return true;
+  closed_ids_.insert(id);
+  return false;
+}
+
+std::uint64_t TaskReads::add_change(FileId id, std::uint64_t position, std::uint64_t offset) {
+  if (const auto reader = readers_.find(id); reader != readers_.end()) {
+    // A finished task may have kept its descriptor for later ones.
+    if (reader->second.last_position >= view_.oldest_task_position || is_open(id, false))
+      report_conflict(reader->second.name);
+  }
+  forget_file(id);
+  if (view_.oldest_task_position >= position) return 0;
+  if (changes_.emplace(id, position).second) change_order_.emplace_back(id, position);
+  auto& shared_position = counters_.change_positions[hash_file_id(id) % change_index_count];
+  shared_position = std::max(shared_position.load(), position);
+  std::uint64_t end_offset = 0;
+  for (const auto& [key, mapping] : read_mappings_) {
+    if (mapping.id != id || key.first != view_.issuing_pid) continue;
+    if (offset < mapping.end_offset) report_conflict(mapping.name);
+    end_offset = std::max(end_offset, mapping.end_offset);
+  }
+  return end_offset;
+}
+
+std::uint64_t TaskReads::get_change_position(FileId id, std::uint64_t last_position) const {
+  const auto later = changes_.upper_bound({id, last_position});
+  return later != changes_.begin() && std::prev(later)->first == id ? std::prev(later)->second : 0;
+}
+
+std::uint64_t TaskReads::get_last_change_position(std::uint64_t position) const {
+  if (!write_mappings_.empty()) return position;
+  return change_order_.empty() ? 0 : change_order_.back().second;
+}
+
+void TaskReads::release_changes(std::uint64_t position) {
+  for (; !change_order_.empty() && change_order_.front().second <= position; change_order_.pop_front())
+    changes_.erase(change_order_.front());
+}
+
+void TaskReads::add_write_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position) {
+  remove_mapping(pid, address, position);
+  write_mappings_[{pid, address}] = id;
+  update_counters();
+}
+
+void TaskReads::add_read_mapping(pid_t pid, std::uint64_t address, ReadMapping mapping) {
+  if (view_.issuing_pid == 0 || pid == view_.issuing_pid) read_mappings_[{pid, address}] = std::move(mapping);
+}
+
+TaskReads::ReadMapping* TaskReads::find_read_mapping(pid_t pid, std::uint64_t address) {
+  const auto entry = read_mappings_.find({pid, address});
+  return entry != read_mappings_.end() ? &entry->second : nullptr;
+}
+
+void TaskReads::remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t position) {
+  read_mappings_.erase({pid, address});
+  if (const auto entry = write_mappings_.extract({pid, address}); !entry.empty()) add_change(entry.mapped(), position);
+  update_counters();
+}
+
+void TaskReads::remove_exited_processes(std::uint64_t position) {
+  for (auto entry = write_mappings_.begin(); entry != write_mappings_.end();) {
+    const auto [pid, address] = entry->first;
+    if (pid != view_.issuing_pid && kill(pid, 0) != 0 && errno == ESRCH) {
+      ++entry;
+      remove_mapping(pid, address, position);
+    } else {
+      entry = write_mappings_.lower_bound({pid + 1, 0});
+    }
+  }
+}
+
+void TaskReads::update_counters() {
+  counters_.has_child_mappings =
+      !write_mappings_.empty() && (write_mappings_.begin()->first.first != view_.issuing_pid ||
+                                   write_mappings_.rbegin()->first.first != view_.issuing_pid);
+}
+
+}  // namespace reprise::files
