@@ -38,7 +38,7 @@ if(REPRISE_ALWAYS_OPTIMIZE)
   add_compile_definitions(NDEBUG)
 endif()
 if(REPRISE_SANITIZERS)
-  add_compile_options(-fsanitize=${REPRISE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -g)
+  add_compile_options(-fsanitize=${REPRISE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${REPRISE_SANITIZERS})
 endif()
 
@@ -60,6 +60,8 @@ add_library(reprise_dependencies INTERFACE)
 target_include_directories(reprise_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt nlohmann_json::nlohmann_json
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash PkgConfig::libdw OpenSSL::SSL)
+
+include(cmake/precompiled_headers.cmake)
 
 # Everything that runs inside a program's process.
 set(reprise_directories platform encoding identity files network checkpoint output zarr data placement balancing analysis
@@ -117,6 +119,8 @@ foreach(directory ${reprise_subdirectories})
     add_subdirectory(${directory})
   endif()
 endforeach()
+reprise_precompile_headers(library reprise_objects reprise_file_server reprise_cluster reprise_cluster_system reprise_explain
+                           reprise_commands)
 include(cmake/install.cmake)
 if(REPRISE_BUILD_TESTS)
   file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

@@ -1,28 +1,44 @@
 include(GoogleTest)
 
+# Every test runs through this program.
+add_executable(isolate_test ${PROJECT_SOURCE_DIR}/tests/support/isolate_test.cpp)
+set_target_properties(isolate_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_include_directories(isolate_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(isolate_test PRIVATE -fno-sanitize=all)
+target_link_options(isolate_test PRIVATE -fno-sanitize=all)
+set(reprise_test_launcher ${PROJECT_BINARY_DIR}/test-bin/isolate_test)
+
+# Registers the command in the further arguments as one test. Its exit status 77 means that it was skipped.
+function(reprise_add_command_test name)
+  add_test(NAME ${name} COMMAND ${reprise_test_launcher} ${ARGN})
+  set_tests_properties(${name} PROPERTIES SKIP_RETURN_CODE 77)
+endfunction()
+
 # Builds one GoogleTest program and registers each of its cases with CTest.
 # Cases with the label "sanitize" also run under the sanitizers. PROCESSORS is the number of cores that one case uses.
+# COST is the duration of its longest case in seconds, if that is over 20: CTest starts those first.
 function(reprise_add_test name)
-  cmake_parse_arguments(TEST "" "LABEL;TIMEOUT;PROCESSORS" "SOURCES;LIBRARIES;DEPENDS" ${ARGN})
-  foreach(default "LABEL;default" "TIMEOUT;300" "PROCESSORS;1")
+  cmake_parse_arguments(TEST "" "LABEL;TIMEOUT;PROCESSORS;COST" "SOURCES;LIBRARIES;DEPENDS" ${ARGN})
+  foreach(default "LABEL;default" "TIMEOUT;300" "PROCESSORS;1" "COST;0")
     list(POP_FRONT default key)
     if(NOT TEST_${key})
       set(TEST_${key} ${default})
     endif()
   endforeach()
   add_executable(${name} ${TEST_SOURCES})
-  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin
+                        CROSSCOMPILING_EMULATOR ${reprise_test_launcher})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE REPRISE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                              REPRISE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
   target_link_libraries(${name} PRIVATE reprise_internal GTest::gmock GTest::gtest_main ${TEST_LIBRARIES})
-  if(TEST_DEPENDS)
-    add_dependencies(${name} ${TEST_DEPENDS})
-  endif()
+  reprise_precompile_headers(test ${name})
+  add_dependencies(${name} isolate_test ${TEST_DEPENDS})
   if(NOT TARGET ${TEST_LABEL}_tests)
     add_custom_target(${TEST_LABEL}_tests)
   endif()
   add_dependencies(${TEST_LABEL}_tests ${name})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       PROPERTIES LABELS ${TEST_LABEL} TIMEOUT ${TEST_TIMEOUT} PROCESSORS ${TEST_PROCESSORS})
+                       PROPERTIES LABELS ${TEST_LABEL} TIMEOUT ${TEST_TIMEOUT} PROCESSORS ${TEST_PROCESSORS}
+                                  COST ${TEST_COST})
 endfunction()

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+from harness.compiler import PROGRAM_CACHE_VARIABLE
 from harness.verdict import Outcome
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -40,7 +41,7 @@ def read_expectations() -> dict[str, Expectation]:
     return {row[0]: Expectation(Outcome[row[1].upper()], row[2:] == ["timing"]) for row in rows if row}
 
 
-def create_environment(prefix: Path) -> dict[str, str]:
+def create_environment(prefix: Path, program_cache: Path, temporary_directory: Path) -> dict[str, str]:
     environment = {name: value for name, value in os.environ.items() if not name.startswith(("SLURM_", "PMI"))}
     return environment | {
         "PATH": f"{prefix}/bin:{os.environ['PATH']}",
@@ -48,6 +49,8 @@ def create_environment(prefix: Path) -> dict[str, str]:
         "PYTHONPATH": ":".join(map(str, [*prefix.glob("lib/python3*/*-packages"), DIRECTORY, DIRECTORY / "programs"])),
         "PYTHONDONTWRITEBYTECODE": "1",
         "OPENBLAS_NUM_THREADS": "1",
+        "TMPDIR": str(temporary_directory),
+        PROGRAM_CACHE_VARIABLE: str(program_cache),
     }
 
 
@@ -55,6 +58,8 @@ def run_case(script: Path, options: argparse.Namespace) -> tuple[Outcome, str]:
     """Returns the outcome and the output of `script`."""
     directory = Path(tempfile.mkdtemp(prefix="reprise-bug-"))
     directory.chmod(0o755)
+    temporary_directory = Path(tempfile.mkdtemp(prefix="tmp-"))
+    temporary_directory.chmod(0o1777)
     command = [*ISOLATION, "bash", "-c", SETUP_SCRIPT, "bash", INTERPRETERS[script.suffix], str(script)]
     command += [str(options.prefix), *(["--control"] if options.control else [])]
     with tempfile.TemporaryFile("w+", errors="replace") as output:
@@ -62,7 +67,7 @@ def run_case(script: Path, options: argparse.Namespace) -> tuple[Outcome, str]:
             status = subprocess.call(
                 command,
                 cwd=directory,
-                env=create_environment(options.prefix),
+                env=create_environment(options.prefix, options.program_cache, temporary_directory),
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -76,7 +81,7 @@ def run_case(script: Path, options: argparse.Namespace) -> tuple[Outcome, str]:
     if options.keep:
         print(f"the files of {script.parent.name} are in {directory}")
     else:
-        subprocess.call(["rm", "-rf", directory])
+        subprocess.check_call(["rm", "-rf", directory, temporary_directory])
     return Outcome(status) if status in list(Outcome) else Outcome.ERROR, text
 
 
@@ -102,7 +107,8 @@ def main() -> int:
     parser.add_argument("patterns", nargs="*", default=["*"], metavar="PATTERN", help="names, with shell wildcards")
     parser.add_argument("--control", action="store_true", help="omit each trigger, and expect every case to pass")
     parser.add_argument("--keep", action="store_true", help="keep the directory of each case")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--program-cache", type=Path, help="keeps the shared programs; empty it when PREFIX changes")
     options = parser.parse_intermixed_args()
     scripts = {script.parent.name: script for script in sorted(DIRECTORY.glob("cases/*/case.*"))}
     expectations = read_expectations()
@@ -116,7 +122,9 @@ def main() -> int:
         return SKIP_STATUS
     if options.control:
         expectations = {}
-    with ThreadPoolExecutor(options.jobs) as executor:
+    with tempfile.TemporaryDirectory() as default_cache, ThreadPoolExecutor(options.jobs) as executor:
+        options.program_cache = Path(options.program_cache or default_cache).resolve()
+        options.program_cache.mkdir(exist_ok=True)
         results = list(
             executor.map(lambda name: check_case(scripts[name], expectations.get(name, Expectation()), options), names)
         )

@@ -11,36 +11,36 @@ target_link_libraries(file_program PRIVATE reprise::reprise)
 
 set(python ${Python3_EXECUTABLE} -B)
 set(drive_faults ${python} ${CMAKE_CURRENT_SOURCE_DIR}/drive_faults.py --build-directory ${PROJECT_BINARY_DIR})
-add_test(NAME Promises.CheckerRejectsCorruptedRecords
-         COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
-add_test(NAME Promises.HoldUnderTheLauncher COMMAND ${drive_faults} --mode launcher --workers 2 --loop-state)
-add_test(NAME Promises.HoldOnSeparateNetworks COMMAND ${drive_faults} --mode machines)
-add_test(NAME Promises.HoldBehindAPipelineUnderTheLauncher COMMAND ${drive_faults} --wrapper-script --seed 11)
-add_test(NAME Promises.HoldBehindAPipelineOnSeparateNetworks
-         COMMAND ${drive_faults} --wrapper-script --mode machines --standby follower --seed 12)
+reprise_add_command_test(Promises.CheckerRejectsCorruptedRecords
+                         ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
+reprise_add_command_test(Promises.HoldUnderTheLauncher ${drive_faults} --mode launcher --workers 2 --loop-state)
+reprise_add_command_test(Promises.HoldOnSeparateNetworks ${drive_faults} --mode machines)
+reprise_add_command_test(Promises.HoldBehindAPipelineUnderTheLauncher ${drive_faults} --wrapper-script --seed 11)
+reprise_add_command_test(Promises.HoldBehindAPipelineOnSeparateNetworks
+                         ${drive_faults} --wrapper-script --mode machines --standby follower --seed 12)
 set(drive_grid_faults ${drive_faults} --mode machines --grid --standby follower --output-location)
-add_test(NAME Promises.HoldWithMigrationAndSharedOutput COMMAND ${drive_grid_faults} shared --nodes 3 --seed 5)
-add_test(NAME Promises.HoldWithMigrationAndCoordinatorOutput
-         COMMAND ${drive_grid_faults} coordinator --nodes 4 --seed 6 --loop-state)
-add_test(NAME Promises.HoldWithMigrationAndLocalOutput COMMAND ${drive_grid_faults} local --seed 7 --loop-state)
-add_test(NAME Promises.HoldWithDemotionsAndUnwrittenTiles
-         COMMAND ${drive_faults} --grid --large-field --standby follower --nodes 4 --workers 2 --seed 9)
+reprise_add_command_test(Promises.HoldWithMigrationAndSharedOutput ${drive_grid_faults} shared --nodes 3 --seed 5)
+reprise_add_command_test(Promises.HoldWithMigrationAndCoordinatorOutput
+                         ${drive_grid_faults} coordinator --nodes 4 --seed 6 --loop-state)
+reprise_add_command_test(Promises.HoldWithMigrationAndLocalOutput ${drive_grid_faults} local --seed 7 --loop-state)
+reprise_add_command_test(Promises.HoldWithDemotionsAndUnwrittenTiles
+                         ${drive_faults} --grid --large-field --standby follower --nodes 4 --workers 2 --seed 9)
 
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
-add_test(NAME Promises.HoldForHotStarts COMMAND ${compare_runs} -k hot_start)
+reprise_add_command_test(Promises.HoldForHotStarts ${compare_runs} -k hot_start)
 foreach(name OnSharedFiles OnSeparateDisks WithFormerCoordinators WithTheRunDirectoryElsewhere ForFortranFiles)
   string(REGEX REPLACE "(.)([A-Z])" "\\1_\\2" pattern ${name})
   string(TOLOWER ${pattern} pattern)
-  add_test(NAME Promises.HoldOutsideTasks${name}
-           COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/outside_tasks_test.py ${PROJECT_BINARY_DIR} -k ${pattern})
+  reprise_add_command_test(Promises.HoldOutsideTasks${name}
+                           ${python} ${CMAKE_CURRENT_SOURCE_DIR}/outside_tasks_test.py ${PROJECT_BINARY_DIR} -k ${pattern})
 endforeach()
 if(TARGET reprise_python)
-  add_test(NAME Promises.HoldForPython COMMAND ${compare_runs} -k python)
+  reprise_add_command_test(Promises.HoldForPython ${compare_runs} -k python)
   set_property(TEST Promises.HoldForPython PROPERTY ENVIRONMENT REPRISE_PYTHON=${Python_EXECUTABLE}
                PYTHONPATH=$<TARGET_FILE_DIR:reprise_python_module>/..)
 endif()
 get_property(promise_tests DIRECTORY PROPERTY TESTS)
-set_tests_properties(${promise_tests} PROPERTIES LABELS default TIMEOUT 600 SKIP_RETURN_CODE 77)
+set_tests_properties(${promise_tests} PROPERTIES LABELS default TIMEOUT 600 COST 60)
 
 add_custom_target(promise_campaign
                   COMMAND ${drive_faults} --mode machines --nodes 8 --spares 1 --rounds 5 --seed 2 --loop-state

@@ -14,8 +14,9 @@ namespace reprise::testing {
 /// A new directory that is removed, with its contents, on destruction.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "reprise-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory("reprise-test") {}
+  explicit TemporaryDirectory(const std::string& name_prefix) {
+    std::string pattern = std::filesystem::temp_directory_path() / (name_prefix + "-XXXXXX");
     if (mkdtemp(pattern.data()) == nullptr) throw std::system_error(errno, std::generic_category(), pattern);
     path_ = pattern;
   }
@@ -43,7 +44,9 @@ inline std::string read_file(const std::filesystem::path& path) {
 
 inline void write_file(const std::filesystem::path& path, std::string_view content) {
   std::ofstream stream(path, std::ios::binary);
-  if (!(stream << content << std::flush)) throw std::runtime_error("cannot write " + path.string());
+  if (!(stream << content << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
 }
 
 }  // namespace reprise::testing

@@ -11,7 +11,8 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from .processes import Process, get_arguments, list_children, list_process_tree, require, run_checked, wait_until
+from .compiler import PROGRAM_CACHE_VARIABLE, SHARED_SOURCE_DIRECTORY, build_program
+from .processes import Process, get_arguments, list_children, list_process_tree, require, wait_until
 from .trees import InitialFiles, read_text, read_tree, write_tree
 from .verdict import Outcome, Verdict
 
@@ -19,8 +20,6 @@ PYTHON = "/usr/bin/python3"
 FIRST_USER_ID = 61001
 SECOND_USER_ID = 61002
 AGENT_PORT = 14000
-SHARED_SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "programs"
-COMPILERS = {".c": ["gcc"], ".cpp": ["g++", "-std=c++20"], ".f90": ["gfortran"]}
 
 
 def read_status(directory: Path | str) -> dict[str, Any]:
@@ -58,6 +57,7 @@ class Scenario:
         """Continues with a copy of the installation that other users can read. Call it before `build_program`."""
         self.prefix = shutil.copytree(self.prefix, self.directory / "prefix", symlinks=True)
         os.environ.update(PKG_CONFIG_PATH=str(self.prefix / "lib/pkgconfig"), HOME=str(self.directory))
+        del os.environ[PROGRAM_CACHE_VARIABLE]
 
     def create_unique_path(self, name: str) -> Path:
         self.name_count += 1
@@ -87,10 +87,8 @@ class Scenario:
         self, source_name: str, *options: object, output: Path | str | None = None, is_linked_with_reprise: bool = True
     ) -> str:
         source = self.find_source(source_name)
-        package = "reprise-fortran" if source.suffix == ".f90" else "reprise"
-        flags = run_checked("pkg-config", "--cflags", "--libs", package).split() if is_linked_with_reprise else []
         path = self.directory / (output or source.stem)
-        run_checked(*COMPILERS[source.suffix], "-O1", source, "-o", path, *flags, *options)
+        build_program(source, path, options, is_linked_with_reprise)
         return str(path)
 
     def start_process(
