@@ -1,11 +1,14 @@
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
+FURTHER_STAGES ?=
 
 CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --output-junit results.xml $(CTEST_FLAGS)
-# With CI=true, lists the tests that CTest skipped in build directory $(1), and fails if there are any.
-check_no_skips = [ "$(CI)" != true ] || ! grep -B1 '<skipped' $(1)/results.xml
+STAGE = scripts/run-stage.sh $@
+# Leaves the cores to the tests of another configuration whenever those need them.
+IN_BACKGROUND = chrt --idle 0
+# Tests of several configurations would overload the cores, so they take turns.
+RUN_TESTS = flock --close Makefile $(STAGE) $(1) scripts/run-tests.sh $(2) --parallel $(JOBS) $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
@@ -13,9 +16,10 @@ PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 BUG_HARNESS_FILES = $(call list_files,tests/bugs/check.py 'tests/bugs/harness/*.py')
 
-.PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain
-.PHONY: lint lint-includes lint-format lint-scripts lint-tidy lint-packages format clean
-.NOTPARALLEL:
+.PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain test-numpy test-newest repeat
+.PHONY: build-release build-asan build-tsan test-packages
+.PHONY: lint lint-includes lint-format lint-shell lint-python lint-types lint-harness lint-scripts lint-tidy lint-packages
+.PHONY: format clean
 
 build: TARGETS = all
 demo-programs: TARGETS = reprise_cli coastal
@@ -27,53 +31,76 @@ build demo-programs:
 demo: demo-programs
 	scripts/run-demo.sh build
 
-test: test-release test-asan test-tsan
+# The stages run at the same time, and a failure ends only those that depend on it.
+test: test-packages
+	@$(MAKE) --no-print-directory --jobs --keep-going $(FURTHER_STAGES) test-release test-asan test-tsan
 
-test-release:
-	scripts/install-packages.sh test
+test-packages:
+	@scripts/install-packages.sh test
+
+build-release: test-packages
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
-	cmake --build build --parallel $(JOBS)
-	$(CTEST) --test-dir build
-	$(call check_no_skips,build)
+	$(STAGE) ninja -C build -j $(JOBS) -k 0 --quiet
 
-# Sanitizers make GCC warn falsely, so warnings are no errors here.
-# setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
-test-asan: SANITIZERS = address,undefined
-test-tsan: SANITIZERS = thread
-test-asan test-tsan: test-%:
-	scripts/install-packages.sh test
-	$(CONFIGURE) -B build-$* -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='-O1 -D_GLIBCXX_ASSERTIONS' \
+test-release: build-release
+	$(call RUN_TESTS,,build)
+
+# Sanitizers make GCC warn falsely, so warnings are no errors here. AddressSanitizer compiles a quarter faster with -Og.
+build-asan: SANITIZERS = address,undefined
+build-asan: OPTIMIZATION = -Og
+build-tsan: SANITIZERS = thread
+build-tsan: OPTIMIZATION = -O1
+build-asan build-tsan: test-packages
+	$(CONFIGURE) -B $@ -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='$(OPTIMIZATION) -D_GLIBCXX_ASSERTIONS' \
 	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF
-	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
-	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
-	$(call check_no_skips,build-$*)
+	$(STAGE) $(IN_BACKGROUND) ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
+
+# setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
+test-asan test-tsan: test-%: build-%
+	$(call RUN_TESTS,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
 
 test-toolchain:
-	JOBS=$(JOBS) scripts/check-current-toolchain.sh
+	JOBS=$(JOBS) $(STAGE) $(IN_BACKGROUND) scripts/check-current-toolchain.sh
+
+test-numpy: build-release
+	$(STAGE) scripts/check-current-numpy.sh
+
+test-newest:
+	CONDA_VERSIONS=$(or $(CONDA_VERSIONS),newest) $(MAKE) --keep-going test-toolchain test-numpy
+
+repeat: build-release
+	scripts/repeat_tests.py --base '$(or $(BASE),HEAD)' --tests '$(value TESTS)' --count $(or $(COUNT),20) --jobs $(JOBS)
 
 lint: lint-includes lint-format lint-scripts lint-tidy
+lint-scripts: lint-shell lint-python lint-types lint-harness
 
 lint-includes:
-	scripts/check-includes.sh
+	@$(STAGE) scripts/check-includes.sh
 
 lint-format: lint-packages
-	@clang-format --dry-run --Werror $(CXX_FILES)
+	@$(STAGE) clang-format --dry-run --Werror $(CXX_FILES)
 
-lint-scripts: lint-packages
-	shellcheck $(SHELL_FILES)
-	flake8 --max-line-length 120 $(PYTHON_FILES)
-	mypy --strict --ignore-missing-imports $(PYTHON_SOURCE_FILES)
-	mypy --strict $(BUG_HARNESS_FILES)
+lint-shell: lint-packages
+	@$(STAGE) shellcheck $(SHELL_FILES)
+
+lint-python: lint-packages
+	@$(STAGE) flake8 --max-line-length 120 $(PYTHON_FILES)
+
+lint-types: lint-packages
+	@$(STAGE) mypy --strict --ignore-missing-imports --cache-dir .mypy_cache/source $(PYTHON_SOURCE_FILES)
+
+lint-harness: lint-packages
+	@$(STAGE) mypy --strict --cache-dir .mypy_cache/harness $(BUG_HARNESS_FILES)
 
 lint-tidy: lint-packages
-	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
-	run-clang-tidy -quiet -j $(JOBS) -p build '\.(c|cpp)$$'
+	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_PRECOMPILE_HEADERS=OFF
+	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint '\.(c|cpp)$$'
 
 lint-packages:
-	scripts/install-packages.sh test lint
+	@scripts/install-packages.sh test lint
 
 format: lint-packages
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-conda
+	rm -rf build build-asan build-tsan build-conda build-lint

@@ -1,22 +1,19 @@
 #!/usr/bin/env bash
-# Builds the runtime, its bindings and the examples with conda-forge's current compilers and libraries, and runs them on
+# Builds the runtime, its bindings and the examples with conda-forge's compilers and libraries, and runs them on
 # 3 nodes. Needs micromamba and etcd. Usage: check-current-toolchain.sh [BUILD_DIRECTORY]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 build=$(realpath --canonicalize-missing "${1:-build-conda}")
 prefix=$build/environment
 
-if ! cmp --silent scripts/conda-packages.txt "$prefix/conda-packages.txt"; then
-  micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge --file scripts/conda-packages.txt
-  cp scripts/conda-packages.txt "$prefix"
-fi
+scripts/create-conda-environment.sh "$prefix" scripts/conda-packages.txt
 export PATH=$prefix/bin:$PATH CONDA_PREFIX=$prefix PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
 
 # The build type None has no optimization, which would take most of the time.
 cmake -G Ninja --log-level=WARNING -B "$build" -DCMAKE_BUILD_TYPE=None -DREPRISE_BUILD_TESTS=OFF \
   -DCMAKE_PREFIX_PATH="$prefix" -DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON
 cmake --build "$build" --parallel "${JOBS:-$(nproc)}" \
-  --target reprise_cli reprise_python_module coastal mixed reprise-bench -- -k 0
+  --target reprise_cli reprise_python_module coastal mixed reprise-bench -- -k 0 --quiet
 
 run_program() {
   "$build/bin/reprise" run --quiet --overwrite --run-directory "$build/run" "$@" | tail -n 1 | sed -E 's/.*"checksum": ?"(\w+)".*/\1/'
