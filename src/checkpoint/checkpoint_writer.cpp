@@ -7,7 +7,6 @@
 #include <set>
 
 #include "checkpoint/referenced_packs.hpp"
-#include "checkpoint/replica_placement.hpp"
 #include "checkpoint/report_tree.hpp"
 #include "reprise/error.hpp"
 
@@ -116,7 +115,6 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
   PackTable packs;
   insert_packs(packs, manifest.packs);
   const auto is_member = [this](NodeId id) { return member_indices_.contains(id); };
-  const bool are_members_sufficient = count_required_copies(options_.members) == replication_factor;
   std::set<PackId> ids;
   for (const OutputSegment& segment : manifest.output_segments) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
@@ -124,7 +122,7 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
       if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
       const std::vector<NodeId> previous_holders = pack.holders;
       // Members replace the copies on spares, which node 0 would have to verify at every checkpoint.
-      if (are_members_sufficient && std::ranges::any_of(pack.holders, is_member))
+      if (!store_.are_spares_required() && std::ranges::any_of(pack.holders, is_member))
         std::erase_if(pack.holders, std::not_fn(is_member));
       const bool is_repaired = store_.repair_copies(pack).is_success;
       if (is_repaired && !std::ranges::is_permutation(pack.holders, previous_holders))
@@ -219,7 +217,8 @@ void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
 bool CheckpointWriter::may_lack_copies(const Pack& pack) const {
   const std::size_t member_copy_count =
       std::ranges::count_if(pack.holders, [this](NodeId holder) { return member_indices_.contains(holder); });
-  return member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_;
+  const bool needs_spare_copy = store_.are_spares_required() && member_copy_count < pack.holders.size();
+  return member_copy_count < store_.get_required_copy_count() || needs_spare_copy || !are_inherited_packs_verified_;
 }
 
 void CheckpointWriter::repair_retained_packs(std::span<Pack* const> packs) {

@@ -51,8 +51,18 @@ struct Reply {
   std::string data;  ///< The result, or the cause of the failure.
 };
 
+/// Part of the failure of a read that has tried all nodes.
+inline constexpr std::string_view missing_copy_text = "no running node has an intact copy";
+
+inline bool is_missing_copy_message(std::string_view message) {
+  return message.find(missing_copy_text) != std::string_view::npos;
+}
+
 struct PeerEntry : StoragePeer {
-  static auto get_fields(auto& self) { return std::tie(self.id, self.machine, self.address.host, self.address.port); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.machine, self.address.host, self.address.port, self.machine_index, self.machine_count,
+                    self.domain);
+  }
 };
 
 Credentials get_storage_credentials(const Credentials& run_credentials, NodeId id);

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "checkpoint/pack_file.hpp"
-#include "checkpoint/replica_placement.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
@@ -50,15 +49,14 @@ ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions&
       clock_(platform.get_clock()),
       channel_(platform, options.credentials, options.request_timeout,
                {[this](NodeId id) { return is_live(id); }, options.transfer_timeout, get_self().id}),
+      placement_(options.is_directory_shared ? ReplicaPlacement({&get_self(), 1}, 0)
+                                             : ReplicaPlacement(options.members, options.node_index)),
       required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
-      are_spares_required_(count_required_copies(options.members) < replication_factor),
       should_compress_(!options.is_directory_shared && std::ranges::any_of(options.members,
                                                                            [this](const StoragePeer& member) {
                                                                              return member.address.host !=
                                                                                     get_self().address.host;
                                                                            })),
-      peers_(options.is_directory_shared ? std::vector{get_self()}
-                                         : order_replica_candidates(options.members, options.node_index)),
       chunk_buffer_(std::make_unique_for_overwrite<char[]>(chunk_bytes)) {
   index_peers();
 }
@@ -72,15 +70,16 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   if (are_peers_current_ || options_.is_directory_shared) return peers_;
   const Reply reply = channel_.call(get_self(), {.operation = Operation::list_peers});
   if (!reply.is_success) return peers_;
-  peers_.resize(options_.members.size());
   std::set<NodeId> member_ids;
-  for (const StoragePeer& member : peers_) member_ids.insert(member.id);
+  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
   std::erase_if(excluded_spares_, [this](const auto& entry) { return entry.second <= clock_.get_time(); });
+  std::vector<StoragePeer> spares;
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
-    if (!member_ids.contains(peer.id) && !excluded_spares_.contains(peer.id)) peers_.push_back(peer);
+    if (!member_ids.contains(peer.id) && !excluded_spares_.contains(peer.id)) spares.push_back(peer);
   }
+  placement_.set_spares(spares);
   index_peers();
-  required_copy_count_ = count_required_copies(peers_);
+  required_copy_count_ = placement_.get_required_copy_count();
   are_peers_current_ = true;
   return peers_;
 }
@@ -122,10 +121,9 @@ std::vector<StoragePeer> ReplicatedStore::list_holders(std::span<const Pack> pac
   return holders;
 }
 
-std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
-  std::set<std::string> machines;
-  for (const StoragePeer& holder : list_holders({&pack, 1})) machines.insert(holder.machine);
-  return machines;
+bool ReplicatedStore::has_enough_holders(const Pack& pack) {
+  const std::vector<StoragePeer> holders = list_holders({&pack, 1});
+  return count_required_copies(holders) >= required_copy_count_ && placement_.is_satisfied(holders);
 }
 
 Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
@@ -133,18 +131,14 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   std::map<NodeId, std::string> failures;
   bool is_forwarding = false;
   while (true) {
-    auto machines = get_holder_machines(pack);
-    if (machines.size() >= required_copy_count_) return {true, {}};
-    std::vector<StoragePeer> servers;
-    for (const bool is_avoided : {false, true}) {
-      for (const StoragePeer& peer : peers_) {
-        if (machines.size() == required_copy_count_) break;
-        if (channel_.is_avoided(peer.id) == is_avoided && !failures.contains(peer.id) &&
-            machines.insert(peer.machine).second)
-          servers.push_back(peer);
-      }
-    }
+    const std::vector<StoragePeer> holders = list_holders({&pack, 1});
+    const std::vector<StoragePeer> servers = placement_.choose_servers(holders, [&](NodeId id) {
+      using enum ReplicaPlacement::Availability;
+      if (failures.contains(id)) return failed;
+      return channel_.is_avoided(id) ? slow : available;
+    });
     if (servers.empty()) {
+      if (count_required_copies(holders) >= required_copy_count_) return {true, {}};
       // Only the link from this node may be cut, so another holder tries the servers that have failed.
       const auto forwarder = std::ranges::find_if(
           peers_, [&](const StoragePeer& peer) { return peer.id != get_self().id && is_holder(pack, peer.id); });
@@ -163,7 +157,7 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   }
   are_copies_missing_ = true;
   std::string message = fmt::format("checkpoint file {} is on {} of the {} required machines", format_file_name(pack),
-                                    get_holder_machines(pack).size(), required_copy_count_);
+                                    count_required_copies(list_holders({&pack, 1})), required_copy_count_);
   while (failures.size() > max_reported_failures) failures.erase(std::prev(failures.end()));
   for (const auto& [id, cause] : failures) message += fmt::format("; node {}: {}", id, cause);
   return {false, message};
@@ -214,10 +208,7 @@ bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_ow
   std::vector<StoragePeer> servers = list_holders(packs);
   if (are_own_copies_verified)
     std::erase_if(servers, [this](const StoragePeer& peer) { return peer.id == get_self().id; });
-  const auto has_enough_holders = [this](const Pack& pack) {
-    return get_holder_machines(pack).size() >= required_copy_count_;
-  };
-  return std::ranges::all_of(packs, has_enough_holders) &&
+  return std::ranges::all_of(packs, [this](const Pack& pack) { return has_enough_holders(pack); }) &&
          std::ranges::all_of(
              call_servers(servers, Operation::verify_packs, encode(std::vector(packs.begin(), packs.end()))),
              &Reply::is_success);
@@ -232,7 +223,7 @@ bool ReplicatedStore::verify_copies(Pack& pack) {
     if (replies[index].is_success) pack.holders.push_back(servers[index].id);
   }
   if (pack.holders.size() < servers.size()) are_peers_current_ = false;
-  return get_holder_machines(pack).size() >= required_copy_count_;
+  return has_enough_holders(pack);
 }
 
 Reply ReplicatedStore::repair_copies(Pack& pack) {

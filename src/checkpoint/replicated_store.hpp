@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "checkpoint/pack_content.hpp"
+#include "checkpoint/replica_placement.hpp"
 #include "checkpoint/storage_channel.hpp"
 
 namespace reprise::storage {
@@ -48,6 +49,7 @@ class ReplicatedStore {
     return channel_.call_all(servers, {.operation = operation, .epoch = options_.epoch}, data);
   }
   [[nodiscard]] std::size_t get_required_copy_count() const { return required_copy_count_; }
+  [[nodiscard]] bool are_spares_required() const { return are_spares_required_; }
   /// Reads the list of nodes again. Returns whether fewer copies are required now, because a spare has left.
   bool update_required_copy_count();
 
@@ -84,7 +86,7 @@ class ReplicatedStore {
   [[nodiscard]] bool is_live(NodeId id) const;
   /// The live holders of any of `packs`, in order of preference.
   std::vector<StoragePeer> list_holders(std::span<const Pack> packs);
-  std::set<std::string> get_holder_machines(const Pack& pack);
+  bool has_enough_holders(const Pack& pack);
   std::vector<Reply> upload_pack(std::span<const StoragePeer> servers, const Pack& pack, PackContent& content);
   std::vector<Reply> upload_chunks(std::span<const StoragePeer> servers, const Pack& pack, const PackContent& content);
   /// Returns nothing unless this node's own copy has `blocks` intact.
@@ -95,11 +97,12 @@ class ReplicatedStore {
   Platform& platform_;
   Clock& clock_;
   StorageChannel channel_;
+  ReplicaPlacement placement_;
   std::size_t required_copy_count_;
-  /// The members are too few for all copies, so the requirement changes as spares come and go.
-  bool are_spares_required_;
+  /// The members are too few or too close together, so the placement changes as spares come and go.
+  bool are_spares_required_ = !placement_.are_members_sufficient();
   bool should_compress_;  ///< Copies cross a network.
-  std::vector<StoragePeer> peers_;
+  const std::vector<StoragePeer>& peers_ = placement_.get_peers();
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   bool are_peers_current_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().

@@ -25,8 +25,11 @@ using NodeId = std::uint32_t;
 
 struct StoragePeer {
   NodeId id = 0;
-  std::string machine;  ///< The failure domain of a copy. In a local run, every node has a different value.
-  Address address;      ///< The listener of its StorageServer.
+  std::string machine;              ///< In a local run, every node has a different value.
+  Address address;                  ///< The listener of its StorageServer.
+  std::uint32_t machine_index = 0;  ///< Among the machines of the whole host list, in order of first appearance.
+  std::uint32_t machine_count = 1;  ///< Of the whole host list.
+  std::string domain{};             ///< The failure domain. The nodes without a label count as one.
 };
 
 /// How long the verification of the content of a stored copy stays valid.

@@ -188,8 +188,7 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
     // Timeouts for lost holders take at most half of the thread's time, so its other requests do not queue up.
     next_forwarding_time_ = 2 * clock_.get_time() - start_time;
   }
-  std::string message =
-      fmt::format("no running node has an intact copy of checkpoint file {}", format_file_name(request.pack));
+  std::string message = fmt::format("{} of checkpoint file {}", missing_copy_text, format_file_name(request.pack));
   for (const auto& [holder, state] : holder_states) message += fmt::format("; node {}: {}", holder, state);
   return {false, message};
 }

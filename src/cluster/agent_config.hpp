@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -92,8 +93,17 @@ struct AgentConfig {
   [[nodiscard]] Address get_listen_address(Service service) const {
     return {listen_host, get_address(id, service).port};
   }
-  [[nodiscard]] StoragePeer get_storage_peer(NodeId node) const {
-    return {node, is_local ? std::to_string(node) : nodes.at(node).host, get_address(node, Service::storage)};
+  /// By id, and without failure domains.
+  [[nodiscard]] std::vector<StoragePeer> list_storage_peers() const {
+    std::map<std::string, std::uint32_t> machine_indices;
+    std::vector<StoragePeer> peers;
+    for (NodeId node = 0; node < nodes.size(); ++node) {
+      const std::string machine = is_local ? std::to_string(node) : nodes[node].host;
+      const std::uint32_t machine_index = machine_indices.emplace(machine, machine_indices.size()).first->second;
+      peers.push_back({node, machine, get_address(node, Service::storage), machine_index});
+    }
+    for (StoragePeer& peer : peers) peer.machine_count = machine_indices.size();
+    return peers;
   }
   [[nodiscard]] Duration get_heartbeat_interval() const {
     return (is_failure_timeout_adaptive ? get_default_failure_timeout(1) : failure_timeout) / 8;

@@ -109,18 +109,18 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   }
 }
 
-// Like the data, the record must survive the loss of two disks.
+// The record must survive the same losses as the data.
 bool CheckpointCommitter::has_required_copies() const {
   if (!node_.config.shared_directory.empty()) return true;
-  std::vector<StoragePeer> members;
-  for (const Member& member : member_.get_active_nodes()) members.push_back(node_.config.get_storage_peer(member.node));
-  std::vector<StoragePeer> holders = members;
+  std::vector<Member> members = member_.get_active_nodes();
+  std::vector<Member> holders = members;
   for (const auto& [id, child] : member_.get_children()) {
     if (!child.is_spare) continue;
-    members.push_back(node_.config.get_storage_peer(id));
-    if (child.subtree.progress.saved_sequence == state_.sequence) holders.push_back(members.back());
+    members.push_back({id});
+    if (child.subtree.progress.saved_sequence == state_.sequence) holders.push_back({id});
   }
-  return storage::count_required_copies(holders) == storage::count_required_copies(members);
+  return storage::measure_spread(node_.list_storage_peers(holders)) ==
+         storage::measure_spread(node_.list_storage_peers(members));
 }
 
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {

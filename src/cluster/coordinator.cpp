@@ -1,4 +1,5 @@
 #include "cluster/coordinator.hpp"
+#include "checkpoint/protocol.hpp"
 #include "checkpoint/replica_placement.hpp"
 
 #include <fmt/format.h>
@@ -222,7 +223,7 @@ std::size_t Coordinator::count_terminating_spares() const {
   return count;
 }
 
-// Spares hold copies of a checkpoint only if the active nodes are too few for them.
+// Spares hold copies of a checkpoint only if the active nodes are too few or too close together.
 bool Coordinator::may_lose_copies(std::size_t terminating_count) const {
   return node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
 }
@@ -269,6 +270,9 @@ void Coordinator::process_events() {
   if (storage_status_ != progress.storage_status) {
     storage_status_ = progress.storage_status;
     if (!storage_status_.empty()) node_.log(storage_status_);
+    EpochState state = state_;
+    state.missing_copy_message = storage::is_missing_copy_message(storage_status_) ? storage_status_ : "";
+    if (state.missing_copy_message != state_.missing_copy_message) member_.apply_state(std::move(state));
     node_.host.emit_event(member_.create_status());
   }
   committer_.drive_store(progress);

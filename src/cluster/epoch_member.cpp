@@ -1,4 +1,6 @@
 #include "cluster/epoch_member.hpp"
+#include "checkpoint/protocol.hpp"
+#include "checkpoint/replica_placement.hpp"
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
@@ -6,22 +8,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 namespace reprise::cluster {
 namespace {
 
 constexpr std::size_t diagnostics_batch_bytes = max_frame_bytes / 16;
 constexpr std::size_t max_pending_event_count = 256;
-constexpr std::uint32_t line_count_copy_count = 3;
 
-/// Whether `rank` saves the number of printed lines, as the spares do. It must survive the loss of two machines.
-bool is_line_count_holder(const AgentConfig& config, const std::vector<Member>& active_nodes, std::uint32_t rank) {
-  std::set<std::string> machines;
-  for (std::uint32_t index = 0; index <= rank && machines.size() < line_count_copy_count; ++index) {
-    if (machines.insert(config.get_storage_peer(active_nodes[index].node).machine).second && index == rank) return true;
-  }
-  return rank < line_count_copy_count;
+/// Whether `rank` saves the number of printed lines, as the spares do. It must survive the same losses as a checkpoint.
+bool is_line_count_holder(const std::vector<StoragePeer>& active_nodes, std::uint32_t rank) {
+  const std::vector<StoragePeer> holders = storage::ReplicaPlacement(active_nodes, 0).choose_servers({}, [](NodeId) {
+    return storage::ReplicaPlacement::Availability::available;
+  });
+  return rank < storage::replication_factor ||
+         std::ranges::count(holders, active_nodes[rank].id, &StoragePeer::id) != 0;
 }
 
 void merge_subtree(SubtreeState& total, const SubtreeState& part) {
@@ -38,7 +38,9 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.needs_abort |= other.needs_abort;
   progress.terminating_count += other.terminating_count;
   std::ranges::copy(other.failed_metadata_store_members, std::back_inserter(progress.failed_metadata_store_members));
-  if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
+  if (progress.storage_status.empty() || (storage::is_missing_copy_message(other.storage_status) &&
+                                          !storage::is_missing_copy_message(progress.storage_status)))
+    progress.storage_status = other.storage_status;
   if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
   total.checkpoint_cost += part.checkpoint_cost;
@@ -81,6 +83,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
     if (node.failure_time) node.failure_interval = node.get_time() - *node.failure_time;
     node.failure_time = node.get_time();
   }
+  is_line_count_holder_ = !rank || is_line_count_holder(node.list_storage_peers(start_.active_nodes), *rank);
   update_storage_membership();
   save_state();
   node.apply_metadata_store_config(state_.metadata_store);
@@ -117,11 +120,9 @@ void EpochMember::save_state() {
 }
 
 void EpochMember::update_storage_membership() {
-  std::vector<StoragePeer> peers;
-  for (const auto* members : {&start_.active_nodes, &std::as_const(state_).spares}) {
-    for (const Member& member : *members) peers.push_back(node_.config.get_storage_peer(member.node));
-  }
-  node_.storage_server->set_membership(state_.epoch, std::move(peers));
+  std::vector<Member> members = start_.active_nodes;
+  members.insert(members.end(), state_.spares.begin(), state_.spares.end());
+  node_.storage_server->set_membership(state_.epoch, node_.list_storage_peers(members));
 }
 
 void EpochMember::probe_former_neighbours() {
@@ -166,8 +167,9 @@ void EpochMember::apply_state(EpochState state) {
     update_standbys(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
-  const bool has_new_status =
-      is_new || state_.spares != previous.spares || state_.metadata_store.version != previous.metadata_store.version;
+  const bool has_new_status = is_new || state_.spares != previous.spares ||
+                              state_.metadata_store.version != previous.metadata_store.version ||
+                              state_.missing_copy_message != previous.missing_copy_message;
   if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged && has_new_status))
     node_.host.emit_event(create_status());
   if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
@@ -205,7 +207,7 @@ void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   node_.state.task_position = heartbeat.task_position;
   const bool has_printed =
       std::exchange(printed_line_count_, heartbeat.printed_line_count) != heartbeat.printed_line_count;
-  if (has_printed && (!rank_ || is_line_count_holder(node_.config, start_.active_nodes, *rank_))) node_.save_state();
+  if (has_printed && is_line_count_holder_) node_.save_state();
   if (heartbeat.is_reply_requested) report_to_parent(true);
 }
 
@@ -418,6 +420,10 @@ RunStatus EpochMember::create_status() const {
   status.state = parent_ || awaited_process_id_count_ == 0 ? "running" : "starting";
   const SubtreeProgress progress = aggregate_subtree().progress;
   status.message = progress.storage_status.empty() ? progress.storage_progress : progress.storage_status;
+  if (!state_.missing_copy_message.empty()) {
+    status.state = "recovering";
+    status.message = state_.missing_copy_message;
+  }
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
   status.active_nodes = get_node_ids(start_.active_nodes);
   status.pids.resize(status.active_nodes.size());

@@ -129,6 +129,7 @@ class EpochMember {
   /// See Heartbeat.
   bool has_checkpoints_ = node_.config.is_checkpoint_interval_adaptive || node_.config.checkpoint_interval.count() != 0;
   bool is_end_relayed_ = false;
+  bool is_line_count_holder_ = false;
   std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.
   std::optional<Failure> failure_;
 };

@@ -333,7 +333,8 @@ struct EpochState {
   std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
   bool is_restored =
       false;  ///< The programs have loaded `checkpoint` before its acknowledgement. See Node::fallback_state.
-  bool are_copies_leaving = false;  ///< The nodes that have received SIGTERM may hold all copies of a pack.
+  bool are_copies_leaving = false;     ///< The nodes that have received SIGTERM may hold all copies of a pack.
+  std::string missing_copy_message{};  ///< Set while a node waits for a file of which no copy is reachable.
 
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "checkpoint/replica_placement.hpp"
+
 namespace reprise::cluster {
 namespace {
 
@@ -222,10 +224,16 @@ bool MetadataStoreDriver::repair_membership(const Goal& goal, MetadataStoreConfi
 }
 
 Member MetadataStoreDriver::choose_host(const Goal& goal, const MetadataStoreConfig& metadata_store) const {
-  return *std::ranges::min_element(goal.hosts, {}, [&](const Member& host) {
+  std::vector<StoragePeer> peers = config_.list_storage_peers();
+  std::vector<StoragePeer> members;
+  for (const MetadataStoreMember& member : metadata_store.members) members.push_back(peers.at(member.node));
+  return std::ranges::min(goal.hosts, {}, [&](const Member& host) {
     const auto failures = failure_counts_.find(host.node);
-    return std::pair(std::ranges::count(metadata_store.members, host.node, &MetadataStoreMember::node),
-                     failures == failure_counts_.end() ? 0 : failures->second);
+    std::vector<StoragePeer> next_members = members;
+    next_members.push_back(peers.at(host.node));
+    return std::tuple(std::ranges::count(members, host.node, &StoragePeer::id),
+                      failures == failure_counts_.end() ? 0 : failures->second,
+                      storage::measure_correlated_loss(next_members));
   });
 }
 

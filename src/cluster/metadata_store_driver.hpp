@@ -45,7 +45,8 @@ class MetadataStoreDriver {
   void found_cluster(const Goal& goal, Result& result, bool is_timed_out);
   void classify_outage(Result& result) const;
   bool repair_membership(const Goal& goal, MetadataStoreConfig& metadata_store);
-  /// The first host without a member among those on which members have failed least often.
+  /// Of the hosts without a member on which members have failed least often, the first with which a correlated loss
+  /// takes the fewest members.
   [[nodiscard]] Member choose_host(const Goal& goal, const MetadataStoreConfig& metadata_store) const;
   void add_member(const Goal& goal, MetadataStoreConfig& metadata_store, const Member& host, bool is_founder);
   void connect(const Goal& goal, const MetadataStoreConfig& metadata_store);

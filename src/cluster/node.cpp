@@ -58,7 +58,7 @@ void Node::start_storage_server() {
   options.directory = get_pack_directory(config);
   for (const auto& directory : extra_directories_)
     options.extra_directories.push_back(Path(directory) / storage::pack_directory_name);
-  for (NodeId id = 0; id < config.nodes.size(); ++id) options.all_nodes.push_back(config.get_storage_peer(id));
+  options.all_nodes = storage_peers_;
   storage_server.reset();
   storage_server = create_storage_server(
       platform, platform.get_network().listen(config.get_listen_address(Service::storage)), std::move(options));
@@ -102,6 +102,13 @@ std::uint64_t Node::generate_random_number() const {
 
 std::string Node::describe(NodeId node) const {
   return config.is_local ? fmt::format("node {}", node) : fmt::format("node {} ({})", node, config.nodes[node].host);
+}
+
+std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& members) const {
+  std::vector<StoragePeer> member_peers;
+  member_peers.reserve(members.size());
+  for (const Member& member : members) member_peers.push_back(storage_peers_.at(member.node));
+  return member_peers;
 }
 
 void Node::confirm_printed_lines() {

@@ -32,6 +32,7 @@ class Node {
   [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
+  [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members) const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);
@@ -90,6 +91,7 @@ class Node {
  private:
   void start_storage_server();
 
+  const std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.
   std::string adopted_run_id_;
   std::optional<Duration> run_time_origin_;

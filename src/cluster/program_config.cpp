@@ -22,10 +22,9 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.run_id = node.credentials.run_id;
   config.epoch = state.epoch;
   config.listen_address = agent.get_listen_address(Service::transport);
-  for (const Member& active_node : rank ? active_nodes : std::vector{Member{agent.id}}) {
-    config.addresses.push_back(agent.get_address(active_node.node, Service::transport));
-    config.storage_peers.push_back(agent.get_storage_peer(active_node.node));
-  }
+  config.storage_peers = node.list_storage_peers(rank ? active_nodes : std::vector{Member{agent.id}});
+  for (const StoragePeer& peer : config.storage_peers)
+    config.addresses.push_back(agent.get_address(peer.id, Service::transport));
   config.agent_count = agent.nodes.size();
   config.may_have_unseen_nodes =
       state.history.has_late_nodes && active_nodes.size() + state.spares.size() < agent.nodes.size();

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "checkpoint/protocol.hpp"
+
 namespace reprise::cluster {
 namespace {
 
@@ -98,12 +100,14 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     if (const std::string text = format_hidden_text(false); failure->is_from_own_task && !text.empty())
       node_.log("a task has failed on " + node_.describe(node_.config.id) + text);
   } else if (const auto* status = std::get_if<StorageStatus>(&message)) {
-    // Each waiting activity repeats its message. The first one is shown until an activity completes.
+    // Each waiting activity repeats its message. The first one, or the first on a missing copy, is shown until an
+    // activity completes.
     if (!status->activity.empty()) {
       storage_progress_[status->activity] = status->message;
     } else if (status->message.empty()) {
       storage_status_.clear();
-    } else if (storage_status_.empty()) {
+    } else if (storage_status_.empty() || (storage::is_missing_copy_message(status->message) &&
+                                           !storage::is_missing_copy_message(storage_status_))) {
       storage_status_ = node_.describe(node_.config.id) + ": " + status->message;
     }
   } else if (const auto* diagnostics = std::get_if<Diagnostics>(&message)) {

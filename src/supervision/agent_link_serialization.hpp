@@ -21,7 +21,7 @@ inline void from_json(const nlohmann::json& document, Address& address) {
   address = parse_address(document.get_ref<const std::string&>());
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, agent_count, may_have_unseen_nodes, is_shared_memory_enabled,
                                    is_directory_shared, staging_directory, output_location, epoch_token, resume_record,

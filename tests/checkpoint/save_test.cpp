@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint/checkpoint_writer.hpp"
-#include "checkpoint/replica_placement.hpp"
 #include "checkpoint/simulated_run.hpp"
 
 namespace reprise::testing {
@@ -156,22 +155,6 @@ TEST(SaveTest, NoDiskIsHotAtScale) {
   // Every node has read the whole log and manifest.
   for (NodeId id = 0; id < node_count; ++id)
     EXPECT_LT(run.get_counters(id).read_bytes, 10 * log_bytes) << "node " << id;
-}
-
-TEST(PlacementTest, CopiesGoToOtherMachinesEvenly) {
-  std::vector<StoragePeer> members;
-  for (NodeId id = 0; id < 32; ++id) members.push_back({id, "machine" + std::to_string(id / 8), {}});
-  EXPECT_EQ(storage::count_required_copies(members), 3);
-  EXPECT_EQ(storage::count_required_copies(std::span(members).first(16)), 2);
-  std::vector<int> copy_counts(members.size());
-  for (std::uint32_t index = 0; index < members.size(); ++index) {
-    const auto candidates = storage::order_replica_candidates(members, index);
-    ASSERT_EQ(candidates.size(), members.size());
-    EXPECT_EQ(candidates[0].id, index);
-    EXPECT_EQ((std::set{candidates[0].machine, candidates[1].machine, candidates[2].machine}).size(), 3);
-    for (const StoragePeer& peer : std::span(candidates).first(3)) ++copy_counts[peer.id];
-  }
-  EXPECT_THAT(copy_counts, ::testing::Each(3));
 }
 
 }  // namespace

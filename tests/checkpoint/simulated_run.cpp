@@ -22,12 +22,6 @@ StoragePeer get_peer(NodeId id) {
   return {id, host, {host, 7000}};
 }
 
-std::vector<StoragePeer> get_peers(const std::vector<NodeId>& ids) {
-  std::vector<StoragePeer> peers(ids.size());
-  std::transform(ids.begin(), ids.end(), peers.begin(), get_peer);
-  return peers;
-}
-
 Credentials get_credentials() { return {"secret", "run", "", 0, any_node}; }
 
 /// Whether the checksum in the name of a pack file matches its content.
@@ -78,6 +72,16 @@ void SimulatedRun::wait_until(const std::function<bool()>& is_ready) {
   simulation.get_scheduler().wait(waiters_, no_timeout, is_ready);
 }
 
+std::vector<StoragePeer> SimulatedRun::list_peers(const std::vector<NodeId>& ids) const {
+  std::vector<StoragePeer> peers;
+  for (const NodeId id : ids) {
+    StoragePeer& peer = peers.emplace_back(get_peer(id));
+    peer.machine_index = std::ranges::find(host_list, id) - host_list.begin();
+    peer.machine_count = std::max<std::size_t>(1, host_list.size());
+  }
+  return peers;
+}
+
 void SimulatedRun::start_agent(NodeId id) {
   nodes_[id].machine->start_process([this, id](Platform& process) {
     auto platform = instrument_platform(process, id);
@@ -104,7 +108,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
     if (nodes_[id].server == nullptr) start_agent(id);
   }
   agent_count_ = agents.size();
-  const auto peers = get_peers(agents);
+  const auto peers = list_peers(agents);
   for (const NodeId id : agents) {
     ASSERT_TRUE(simulation.run_until([&] { return nodes_[id].server != nullptr; }, run_timeout));
     nodes_[id].server->set_membership(epoch_, peers);
@@ -113,7 +117,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   StorageClientOptions options;
   options.credentials = get_credentials();
   options.epoch = epoch_;
-  options.members = get_peers(members);
+  options.members = list_peers(members);
   options.agent_count = options_.agent_count;
   options.kept_checkpoint_count = options_.kept_checkpoint_count;
   options.transfer_timeout = options.unreachable_timeout = options_.transfer_timeout;

@@ -67,6 +67,8 @@ class SimulatedRun {
   std::set<NodeId> lost_spares;  ///< See StorageObserver::report_unreachable_spare.
   std::map<std::string, std::vector<std::string>> progress_messages;  ///< By activity.
   std::vector<std::string> errors;                                    ///< Thrown by the clients.
+  /// The host list of later epochs. If empty, no nodes count as adjacent.
+  std::vector<NodeId> host_list;
   /// Runs before every change of a disk, in the thread that makes it.
   std::function<void(NodeId)> disk_hook = [](NodeId) {};
   /// Ends run_to_step() and finish_run().
@@ -84,6 +86,7 @@ class SimulatedRun {
     bool is_cut = false;
   };
 
+  [[nodiscard]] std::vector<StoragePeer> list_peers(const std::vector<NodeId>& ids) const;
   void start_agent(NodeId id);
   void run_program(Platform& platform, NodeId id, StorageClientOptions options);
   void commit_checkpoint(const CommitRecord& new_record);

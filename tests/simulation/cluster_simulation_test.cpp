@@ -39,7 +39,7 @@ TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
                          ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption",
-                                           "slow", "spare", "startup", "concurrent", "shutdown"),
+                                           "slow", "spare", "startup", "concurrent", "shutdown", "rack"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {

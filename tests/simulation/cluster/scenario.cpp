@@ -46,6 +46,10 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
     config.checkpoint_interval = 1s;
   }
   if (schedule >= Schedule::startup) enlarge_cluster(random, config);
+  if (schedule == Schedule::rack) {
+    if (random.draw_chance(0.5)) config.target_active_count = 1 + random.draw_integer(config.target_active_count);
+    config.checkpoint_interval = 1s;
+  }
   return config;
 }
 
@@ -116,6 +120,7 @@ class Scenario {
   void inject_faults() {
     const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
         {Schedule::rollback, &inject_rollback_after_partition},
+        {Schedule::rack, &inject_correlated_losses},
         {Schedule::spare, &inject_pause_of_spares},
         {Schedule::outage, &inject_outage_after_output},
         {Schedule::publisher, &inject_pause_during_publication}};

@@ -18,7 +18,8 @@ enum class Schedule {
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().
-  shutdown     ///< See inject_failure_at_shutdown().
+  shutdown,    ///< See inject_failure_at_shutdown().
+  rack         ///< See inject_correlated_losses().
 };
 
 struct ScenarioStatistics {

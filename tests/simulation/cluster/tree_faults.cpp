@@ -40,6 +40,26 @@ void restore_nodes(Simulation& simulation, SimulatedCluster& cluster) {
   }
 }
 
+/// Destroys `nodes` once two further checkpoints are acknowledged. Returns false if the run ends before that.
+bool destroy_after_checkpoint(Simulation& simulation, Random& random, SimulatedCluster& cluster,
+                              const std::vector<NodeId>& nodes) {
+  Checker& checker = cluster.get_checker();
+  for (int count = 0; count < 2; ++count) {
+    const std::uint64_t position = checker.get_acknowledged_position();
+    simulation.run_until([&] { return checker.get_acknowledged_position() > position || cluster.get_outcome(); },
+                         run_timeout);
+  }
+  simulation.run_for(random.draw_duration(1ms, 1s));
+  if (cluster.get_outcome()) return false;
+  cluster.log(fmt::format("FAULT: the nodes {} are destroyed", nodes));
+  for (const NodeId node : nodes) {
+    checker.observe_disk_damage(node, true);
+    cluster.get_node(node).is_destroyed = true;
+    cluster.get_machine(node).lose_power();
+  }
+  return true;
+}
+
 }  // namespace
 
 void enlarge_cluster(Random& random, cluster::AgentConfig& config) {
@@ -89,6 +109,18 @@ void inject_failure_at_shutdown(Simulation& simulation, Random& random, Simulate
   simulation.run_until(has_outcome, run_timeout);
   simulation.run_for(random.draw_duration(100ms, 1min));
   restore_nodes(simulation, cluster);
+}
+
+bool inject_correlated_losses(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  const NodeId node_count = cluster.get_node_count();
+  for (std::uint64_t count = random.draw_integer(3); count > 0; --count) {
+    if (!destroy_after_checkpoint(simulation, random, cluster, {static_cast<NodeId>(random.draw_integer(node_count))}))
+      return false;
+  }
+  const NodeId first = random.draw_chance(0.3) ? 0 : random.draw_integer(node_count);
+  std::vector<NodeId> nodes;
+  for (NodeId index = 0; index < node_count / 4; ++index) nodes.push_back((first + index) % node_count);
+  return destroy_after_checkpoint(simulation, random, cluster, nodes);
 }
 
 void expect_agent_exits(Simulation& simulation, SimulatedCluster& cluster, Duration timeout) {
