@@ -20,7 +20,7 @@ def check_status(scenario: Scenario) -> Verdict:
 
     def have_survivors_status(state: str, text: str) -> bool:
         statuses = [machines.read_status(node) for node in SURVIVORS]
-        return all(status["epoch"] > 1 and status["state"] == state and text in status["message"] for status in statuses)
+        return all(entry["epoch"] > 1 and entry["state"] == state and text in entry["message"] for entry in statuses)
 
     for node in range(NODE_COUNT):
         machines.start_node(node, OPTIONS, command)
