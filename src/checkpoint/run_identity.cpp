@@ -77,6 +77,11 @@ bool has_evidence_against(const Candidate& candidate, const Candidate& other) {
   // One disk is a quorum of a small run, but any one disk may be an old one.
   if (candidate.state.lineage != nullptr && other.state.lineage != nullptr && run.run_id != other_run.run_id &&
       (candidate.holders.size() == 1 || other.holders.size() == 1)) {
+    // Version 0.4.0 leaves such disks too if it overwrites a larger run with one node.
+    const auto has_only_node_zero = [](const Candidate& side) { return side.holders == std::set<std::uint32_t>{0}; };
+    if (run.node_count == 0 && other_run.node_count == 0 && candidate.holders.size() != other.holders.size() &&
+        (has_only_node_zero(candidate) || has_only_node_zero(other)))
+      return false;
     const auto get_key = [](const Candidate& side) { return std::pair(side.holders.size() > 1, side.has_node_count); };
     if (get_key(candidate) != get_key(other)) return get_key(candidate) > get_key(other);
   }

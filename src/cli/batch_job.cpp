@@ -50,6 +50,13 @@ std::string get_command_key(const std::string& command_id) {
   return suffix.substr(0, suffix.find('-'));
 }
 
+/// Whether the newest checkpoint is from an earlier start of this `--resume-from`, and not from another member of an
+/// ensemble. Members with equal arguments differ in their code or inputs, and so need `--accept-changed-program`.
+bool has_saved_own_branch(const JobProgress& progress, const RunOptions& options) {
+  return get_command_key(progress.saved_command_id) == get_command_key(options.command_id) &&
+         !(options.is_changed_program_accepted && (progress.has_several_commands || progress.has_finished));
+}
+
 bool has_reported_checkpoint(const Path& run_directory) {
   const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
   return status.is_object() && status.value("last_acknowledged_position", std::uint64_t{0}) != 0;
@@ -63,7 +70,9 @@ void JobProgress::merge(const JobProgress& other) {
   if (other.saved_epoch > saved_epoch) {
     saved_epoch = other.saved_epoch;
     saved_command_id = other.saved_command_id;
+    has_finished = false;
   }
+  has_finished |= other.saved_epoch == saved_epoch && other.has_finished;
   has_saved |= other.has_saved;
   has_several_commands |= other.has_several_commands;
   has_other_state |= other.has_other_state;
@@ -97,6 +106,9 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
       if (!state.lineage || !has_earlier_start(state.lineage->commands, job_id)) continue;
       progress.has_saved = true;
       if (state.lineage->epoch >= progress.saved_epoch) {
+        const std::optional<CommitRecord> record = decode_commit_record(state.record);
+        progress.has_finished = (progress.has_finished && state.lineage->epoch == progress.saved_epoch) ||
+                                (record && is_at_end(record->id.kind));
         progress.saved_epoch = state.lineage->epoch;
         progress.saved_command_id = list_job_commands(state.lineage->commands, job_id).back();
       }
@@ -109,10 +121,7 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
 
 void apply_job_progress(const JobProgress& progress, std::size_t node_count, RunOptions& options) {
   if (progress.has_saved) {
-    // The newest checkpoint may be that of another member of an ensemble.
-    if (!options.resume_name.empty() && progress.has_several_commands &&
-        get_command_key(progress.saved_command_id) != get_command_key(options.command_id))
-      return;
+    if (!options.resume_name.empty() && !has_saved_own_branch(progress, options)) return;
     options.is_resume = true;
     options.is_overwrite = options.may_start_over = false;
     options.resume_name.clear();

@@ -17,12 +17,13 @@ struct JobProgress {
   bool has_several_commands = false;  ///< In one start.
   std::string run_id;                 ///< Of the states in `started_nodes`.
   std::uint64_t saved_epoch = 0;      ///< Of the newest record with a checkpoint of the job.
+  bool has_finished = false;          ///< That record's checkpoint is at the end of its program.
   std::string saved_command_id;       ///< Of the job's last command in that record.
 
   void merge(const JobProgress& other);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id,
-                                   saved_epoch, saved_command_id, has_several_commands)
+                                   saved_epoch, saved_command_id, has_several_commands, has_finished)
 
 /// A new value of AgentConfig::command_id. With `options.job_id`, it includes a hash of the command.
 std::string generate_command_id(const RunOptions& options);

@@ -71,6 +71,7 @@ class Launcher {
     while (!is_aborted_ && std::ranges::any_of(slots_, is_active)) {
       const bool has_events = handle_events();
       if (recorder_.has_output_failed()) abort_run(1, "");
+      if (recorder_.get_printer().is_pipe_closed() && !is_terminating_) request_stop();
       if (!recorder_.get_outcome()) exit_time = Duration::max();
       if (recorder_.get_outcome() && (exit_time == Duration::max() || has_events))
         exit_time = get_time() + exit_timeout;
@@ -130,15 +131,20 @@ class Launcher {
     }
   }
 
+  void request_stop() {
+    is_terminating_ = true;
+    for (const AgentSlot& slot : slots_) {
+      if (slot.process) slot.process->send_signal(SIGTERM);
+    }
+  }
+
   void handle_signals() {
     signalfd_siginfo received{};
     while (read(signals_.get(), &received, sizeof(received)) > 0) {
       if (received.ssi_signo == SIGINT) abort_run(128 + SIGINT, "interrupted");
       if (received.ssi_signo != SIGTERM) continue;
-      is_terminating_ = true;
-      for (const AgentSlot& slot : slots_) {
-        if (slot.process) slot.process->send_signal(SIGTERM);
-      }
+      recorder_.record_sigterm();
+      request_stop();
     }
     // Reap the children of dead agents. The agents themselves are reaped at the end of their channels.
     siginfo_t child{};

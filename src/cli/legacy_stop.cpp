@@ -1,13 +1,22 @@
 #include "cli/legacy_stop.hpp"
 
+#include <elf.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "cli/run_directory.hpp"
 #include "cluster/output_tracker.hpp"
+#include "cluster/system/child_process.hpp"
 
 namespace reprise::cli {
+
+bool is_direct_command(const std::vector<std::string>& command) {
+  std::ostringstream executable;
+  executable << std::ifstream(cluster::find_executable(command.at(0)).value_or(command[0])).rdbuf();
+  return executable.view().starts_with(ELFMAG) && executable.view().find("libreprise") != std::string_view::npos;
+}
 
 std::vector<NodeId> read_stopped_nodes(const Path& status_directory) {
   const auto status = nlohmann::json::parse(std::ifstream(status_directory / "status.json"), nullptr, false);

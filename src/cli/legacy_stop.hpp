@@ -8,6 +8,15 @@
 
 namespace reprise::cli {
 
+inline constexpr const char* missing_log_message =
+    "Reprise 0.4 has stopped this run, and may have counted lines that its script printed after the stop. No host has "
+    "its program.log, which shows them. Restore that log, or pass --resume-from with a name from `reprise "
+    "checkpoints`, "
+    "which prints all lines from that checkpoint on. `reprise export` writes its fields to a store";
+
+/// Whether `command` is known to start the program without a script, so that nothing has printed after a stop.
+bool is_direct_command(const std::vector<std::string>& command);
+
 /// The active nodes by rank, if the status in `status_directory` is that of a stop at a checkpoint.
 std::vector<NodeId> read_stopped_nodes(const Path& status_directory);
 /// The last lines of the program.log of `node`.

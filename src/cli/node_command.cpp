@@ -14,6 +14,7 @@
 #include "cli/run_recorder.hpp"
 #include "cli/slurm.hpp"
 #include "cli/usage_error.hpp"
+#include "cluster/state_file.hpp"
 #include "cluster/system/agent_process.hpp"
 
 namespace reprise::cli {
@@ -60,6 +61,17 @@ void check_host_list(const RunOptions& options, const NodeOptions& node_options)
   throw UsageError(error.what());
 }
 
+/// Throws if this node has coordinated a stop of Reprise 0.4, and has counted lines whose text is lost.
+void check_stopped_lines(const cluster::ProcessConfig& config) {
+  const cluster::AgentConfig& agent = config.agent;
+  if (!agent.resume_name.empty() || !agent.stopped_line_hashes.empty() || read_stopped_nodes(agent.directory).empty())
+    return;
+  const cluster::NodeState state = cluster::load_own_state(get_system_disk(), agent);
+  if (state.location.empty() && state.rank == 0 && state.checkpoint &&
+      state.printed_line_count > state.checkpoint->output.line_count && !is_direct_command(config.command))
+    throw std::invalid_argument(std::string("cannot resume: ") + missing_log_message);
+}
+
 }  // namespace
 
 std::string read_secret(const std::string& path) {
@@ -94,8 +106,10 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
   const std::vector<Descriptor> locks = lock_when_writable(options, id);
   config.agent.extra_directories =
       list_extra_directories(options.run_directory, id, nodes.size(), options.is_resume || options.is_overwrite);
-  if (options.is_resume)
+  if (options.is_resume) {
     config.agent.stopped_line_hashes = read_stopped_line_hashes(config.agent.directory, options.run_directory, id);
+    check_stopped_lines(config);
+  }
   RunRecorder recorder(options, nodes, config.agent.directory, false);
   cluster::run_agent_process(
       config, [&](const cluster::Event& event) { recorder.record(event); },

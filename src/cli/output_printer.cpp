@@ -11,6 +11,7 @@
 #include <cstring>
 #include <tuple>
 
+#include "cli/legacy_stop.hpp"
 #include "cluster/system/log_file.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -22,8 +23,10 @@ std::string read_standard_output_path() {
   return is_regular_file(link, error) ? read_symlink(link, error) : Path();
 }
 
-OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash)
-    : copy_path_(directory / "stdout"), command_hash_(command_hash) {
+OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, const RunOptions& options)
+    : copy_path_(directory / "stdout"),
+      unread_path_(directory / "unread-output"),
+      command_hash_(cluster::hash_command(options.command, options.is_changed_program_accepted)) {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
@@ -31,10 +34,11 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint6
   if (!is_launcher) return;
   const Path path = directory / "printed-lines";
   const PrintRecord record = read_print_record(path);
-  printed_lines_ = {record.line_count, record.last_lines, command_hash};
+  printed_lines_ = {record.line_count, record.last_lines, command_hash_};
   branch_ = record.branch;
   run_id_ = record.run_id;
-  logging_nodes_ = record.logging_nodes;
+  if (!record.logging_nodes.empty() && !is_direct_command(options.command)) logging_nodes_ = record.logging_nodes;
+  has_earlier_unread_text_ = exists(unread_path_);
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
   save_record(record);
 }
@@ -43,6 +47,7 @@ void OutputPrinter::adopt_logged_lines(const std::deque<std::uint64_t>& hashes) 
   const std::uint64_t line_count = printed_lines_.get_line_count();
   const PrintRecord record{line_count, branch_, cluster::align_logged_lines(hashes, line_count)};
   printed_lines_ = {line_count, record.last_lines, command_hash_};
+  logging_nodes_.clear();
   save_record(record);
 }
 
@@ -79,12 +84,18 @@ bool OutputPrinter::sync_output() {
   } catch (const std::system_error& error) {
     cluster::report_log_error(error);
   }
+  try {
+    if (is_pipe_closed_ && error_.empty()) sync_file(get_system_disk(), unread_path_);
+  } catch (const std::system_error& error) {
+    error_ = error.what();
+  }
   if (std::exchange(has_unsynced_file_, false) && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL)
     error_ = std::strerror(errno);
   return error_.empty();
 }
 
-bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) const {
+bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) {
+  pipe_.prepare_write(descriptor);
   while (!text.empty()) {
     std::array<pollfd, 2> sources{pollfd{descriptor, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
     TEMP_FAILURE_RETRY(poll(sources.data(), sources.size(), is_interrupted_ ? 0 : -1));
@@ -94,17 +105,41 @@ bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) 
     if (const std::size_t offset = part.rfind('\n'); part.size() < text.size() && offset != std::string_view::npos)
       part = part.substr(0, offset + 1);
     if (sources[0].revents == 0 || !write_all(descriptor, part)) return false;
+    pipe_.record_write(descriptor, part);
     text.remove_prefix(part.size());
   }
   return true;
 }
 
-void OutputPrinter::print_error(std::string_view text) const { std::ignore = write_interruptibly(STDERR_FILENO, text); }
+void OutputPrinter::print_error(std::string_view text) { std::ignore = write_interruptibly(STDERR_FILENO, text); }
+
+bool OutputPrinter::save_unread_text(std::string_view text) try {
+  if (std::exchange(is_pipe_closed_, true))
+    cluster::append_to_file(unread_path_, text);
+  else
+    write_file_atomically(get_system_disk(), unread_path_, pipe_.take_unread_text().append(text));
+  return true;
+} catch (const std::system_error& error) {
+  error_ = error.what();
+  return false;
+}
+
+bool OutputPrinter::print_unread_text() try {
+  if (!std::exchange(has_earlier_unread_text_, false)) return true;
+  if (!write_text(read_file(get_system_disk(), unread_path_)) || !sync_output()) return false;
+  if (!is_pipe_closed_) remove(unread_path_);
+  return true;
+} catch (const std::system_error& error) {
+  error_ = error.what();
+  return false;
+}
 
 bool OutputPrinter::write_text(const std::string& text) {
+  if (is_pipe_closed_) return save_unread_text(text);
   std::string_view unwritten_text = text;
   const bool is_written = write_interruptibly(STDOUT_FILENO, unwritten_text);
   if (text.empty() || (!is_written && errno == EINTR)) return is_written;
+  if (!is_written && errno == EPIPE) return save_unread_text(unwritten_text);
   const int error_number = errno;
   has_unsynced_file_ |= is_written && !output_path_.empty();
   // A run on separate machines outlives its terminal.
@@ -132,6 +167,9 @@ bool OutputPrinter::copy_and_print_lines(const cluster::OutputLines& output) {
     return false;
   }
   if (!is_written && !is_copied) error_ = std::strerror(error_number);
+  if (!is_written && is_copied && !std::exchange(has_reported_copy_, true))
+    print_error(fmt::format("reprise: cannot write to standard output: {}; its lines are in {}\n",
+                            std::strerror(error_number), copy_path_.string()));
   // Other nodes save the count of printed lines as soon as this returns.
   return error_.empty() && sync_output();
 }
@@ -140,10 +178,16 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   if (!error_.empty()) return false;
   if (!state_file_) return copy_and_print_lines(output);
   if (output.lines.empty()) return sync_output();
+  if (!print_unread_text()) return false;
   // A launcher on another host may have overwritten the run that this directory last saw.
   const bool is_other_run = !run_id_.empty() && run_id_ != output.run_id;
   run_id_ = output.run_id;
   if (std::exchange(branch_, output.branch) != output.branch || is_other_run) printed_lines_ = {0, {}, command_hash_};
+  if (!logging_nodes_.empty() && output.first_index < printed_lines_.get_line_count()) {
+    error_ = missing_log_message;
+    return false;
+  }
+  logging_nodes_.clear();
   // A pipe accepts PIPE_BUF bytes entirely or not at all, so the count is exact whenever the launcher ends.
   const auto& lines = output.lines;
   for (std::size_t begin = 0, end = 0; begin < lines.size();) {
@@ -161,6 +205,7 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
     if (!text.empty() && !output_path_.empty()) save_line_count(text, output.first_index + end);
     if (!write_text(text)) return false;
     for (; begin < end; ++begin) printed_lines_.add_line(output.first_index + begin, lines[begin]);
+    if (const auto notice = printed_lines_.take_notice()) print_error("reprise: " + *notice + '\n');
     if (!text.empty()) save_line_count({}, 0);
   }
   return true;
@@ -169,14 +214,17 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
 void OutputPrinter::finish(const cluster::Outcome& outcome) {
   if (!state_file_) return;
   const bool had_error = !error_.empty();
-  if (outcome.exit_status == 0 && !had_error)
+  // The signal that has stopped the run may have ended the reader after the last write.
+  if (outcome.is_stopped && !had_error && !has_earlier_unread_text_ && OutputPipe::has_lost_reader())
+    save_unread_text({});
+  if (outcome.exit_status == 0 && !had_error && print_unread_text())
     write_text(fmt::to_string(fmt::join(printed_lines_.take_lines_of_shorter_run(), "")));
   if (!sync_output() && !had_error) {
     print_error(fmt::format("reprise: cannot write to standard output: {}\n", error_));
     return;  // The last record lets a resume check the file.
   }
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
-  if (outcome.exit_status == 0 && error_.empty()) return save_record({0, branch_}, true);
+  if (outcome.exit_status == 0 && error_.empty() && !is_pipe_closed_) return save_record({0, branch_}, true);
   // A command that has printed nothing, such as a refused one, leaves the record as it is.
   if (printed_lines_.has_new_lines())
     save_record({printed_lines_.get_line_count(), branch_, printed_lines_.get_last_lines(!outcome.is_stopped)}, true);

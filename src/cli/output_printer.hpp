@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include "cli/output_pipe.hpp"
 #include "cli/print_record.hpp"
+#include "cli/run_options.hpp"
 #include "cluster/events.hpp"
 #include "cluster/printed_lines.hpp"
 #include "platform/descriptor.hpp"
@@ -17,14 +19,13 @@ std::string read_standard_output_path();
 /// file "printed-lines" which lines standard output has accepted.
 class OutputPrinter {
  public:
-  /// `command_hash` is from cluster::hash_command().
-  OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash);
+  OutputPrinter(const Path& directory, bool is_launcher, const RunOptions& options);
 
   /// Blocks while the reader of standard output is behind. Returns false if a line is left unprinted, because of an
   /// error or because SIGINT is pending.
   bool print_lines(const cluster::OutputLines& output);
   /// Writes to standard error. Blocks while its reader is behind, unless SIGINT is pending.
-  void print_error(std::string_view text) const;
+  void print_error(std::string_view text);
   /// SIGINT has been received, so no later call waits for a reader.
   void interrupt() { is_interrupted_ = true; }
   /// See PrintRecord::logging_nodes.
@@ -35,14 +36,21 @@ class OutputPrinter {
   void finish(const cluster::Outcome& outcome);
   /// Why standard output has failed, or an empty string.
   [[nodiscard]] const std::string& get_error() const { return error_; }
+  /// Whether the reader of a launcher's standard output has ended. Lines then go to the file "unread-output", which the
+  /// next command prints first.
+  [[nodiscard]] bool is_pipe_closed() const { return is_pipe_closed_; }
   /// Without a launcher, the index of the first line that print_lines() has left unprinted because of SIGINT.
   [[nodiscard]] std::optional<std::uint64_t> get_first_unprinted_index() const { return first_unprinted_index_; }
 
  private:
   /// Removes the written bytes from `text`. Returns false after an error, with its cause in errno, which is EINTR for
   /// SIGINT.
-  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view& text) const;
+  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view& text);
   bool write_text(const std::string& text);
+  /// Adds `text` to "unread-output". The first call prepends what the reader has not passed on.
+  bool save_unread_text(std::string_view text);
+  /// Prints the "unread-output" of an earlier command, once.
+  bool print_unread_text();
   /// Implements print_lines() without a launcher.
   bool copy_and_print_lines(const cluster::OutputLines& output);
   [[nodiscard]] bool try_append_to_copy(const std::string& text);
@@ -52,6 +60,8 @@ class OutputPrinter {
   void save_record(PrintRecord record, bool should_close = false);
 
   Path copy_path_;
+  Path unread_path_;
+  OutputPipe pipe_;
   std::unique_ptr<File> state_file_;  ///< Open in a launcher only.
   Descriptor interrupt_signal_;       ///< Readable while SIGINT is blocked and pending.
   cluster::PrintedLines printed_lines_;
@@ -62,10 +72,13 @@ class OutputPrinter {
   std::string output_path_ = read_standard_output_path();
   std::vector<NodeId> logging_nodes_;
   std::optional<std::uint64_t> first_unprinted_index_;
+  bool has_earlier_unread_text_ = false;
+  bool is_pipe_closed_ = false;
   bool has_unsynced_file_ = false;
   bool has_unsynced_copy_ = false;
   bool is_directory_synced_ = false;
   bool is_interrupted_ = false;
+  bool has_reported_copy_ = false;
   bool has_state_error_ = false;
   std::string error_;
 };

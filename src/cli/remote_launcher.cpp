@@ -82,6 +82,7 @@ class RemoteLauncher {
         notice_time = Duration::max();
       }
       if (recorder_.has_output_failed()) abort_run(1, "");
+      if (recorder_.get_printer().is_pipe_closed()) request_stop();
       if (!recorder_.get_outcome()) exit_time = Duration::max();
       if (recorder_.get_outcome() && (exit_time == Duration::max() || has_events))
         exit_time = get_time() + exit_timeout;
@@ -140,7 +141,7 @@ class RemoteLauncher {
     for (const RemoteNode& node : nodes_) job_progress.merge(node.connection->reply->job_progress);
     plan_.prepare_start(job_progress, plan_.options);
     has_started_ = true;
-    for (const NodeId id : recorder_.get_printer().get_logging_nodes()) {
+    for (const NodeId id : std::vector(recorder_.get_printer().get_logging_nodes())) {
       if (id >= nodes_.size() || nodes_[id].connection->reply->logged_line_hashes.empty()) continue;
       recorder_.get_printer().adopt_logged_lines(nodes_[id].connection->reply->logged_line_hashes);
       break;
@@ -215,15 +216,21 @@ class RemoteLauncher {
     }
   }
 
+  void request_stop() {
+    if (std::exchange(is_terminating_, true)) return;
+    if (!has_started_) abort_run(cluster::stopped_exit_status, "stopped before the start");
+    for (NodeId id = 0; id < nodes_.size() && has_started_; ++id) {
+      if (is_ready(nodes_[id])) send(id, stop_command);
+    }
+  }
+
   void handle_signals() {
     signalfd_siginfo received{};
     while (read(signals_.get(), &received, sizeof(received)) > 0) {
       if (received.ssi_signo == SIGINT) abort_run(128 + SIGINT, "interrupted");
-      if (received.ssi_signo != SIGTERM || std::exchange(is_terminating_, true)) continue;
-      if (!has_started_) abort_run(cluster::stopped_exit_status, "stopped before the start");
-      for (NodeId id = 0; id < nodes_.size() && has_started_; ++id) {
-        if (is_ready(nodes_[id])) send(id, stop_command);
-      }
+      if (received.ssi_signo != SIGTERM) continue;
+      recorder_.record_sigterm();
+      request_stop();
     }
   }
 

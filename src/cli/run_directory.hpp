@@ -16,7 +16,8 @@ inline constexpr const char* lock_file_name = "reprise.lock";
 /// Holds files of an overwritten run until they are deleted.
 inline constexpr const char* trash_directory_name = ".reprise-deleted";
 /// At the top of the run directory. Under `reprise node`, they are left over from an earlier command.
-inline constexpr std::array launcher_file_names{"status.json", "reprise.log", "reprise.log.old", "printed-lines"};
+inline constexpr std::array launcher_file_names{"status.json", "reprise.log", "reprise.log.old", "printed-lines",
+                                                "unread-output"};
 
 /// The entries that a run creates in its run directory, apart from a shared checkpoint directory's and the lock file.
 std::vector<Path> list_run_files(const Path& run_directory);

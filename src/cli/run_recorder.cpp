@@ -33,8 +33,7 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
       nodes_(std::move(nodes)),
       status_directory_(std::move(status_directory)),
       previous_hosts_(read_recorded_hosts(status_directory_)),
-      printer_(status_directory_, is_launcher,
-               cluster::hash_command(options_.command, options_.is_changed_program_accepted)) {
+      printer_(status_directory_, is_launcher, options_) {
   std::ifstream previous_file(status_directory_ / "status.json");
   const Json previous = Json::parse(previous_file, nullptr, false);
   if (previous.is_object()) {
@@ -122,6 +121,11 @@ int RunRecorder::finish() {
   const cluster::Outcome& outcome = outcome_.value();
   if (!outcome.message.empty()) handle(cluster::LogMessage{outcome.message});
   printer_.finish(outcome);
+  if (printer_.is_pipe_closed()) {
+    handle(cluster::LogMessage{
+        "the reader of standard output has ended; --resume prints the unread lines first, which are in " +
+        (status_directory_ / "unread-output").string()});
+  }
   status_.state = outcome.exit_status == 0 ? "finished" : "failed";
   if (outcome.is_stopped) status_.state = "stopped";
   status_.message = outcome.message;
@@ -132,7 +136,9 @@ int RunRecorder::finish() {
     handle(cluster::LogMessage{error.what()});
     return std::max(outcome.exit_status, 1);
   }
-  return std::max(outcome.exit_status, has_output_failed() ? 1 : 0);
+  // A job script takes the status of a stop for a time limit, and would start the command again.
+  if (printer_.is_pipe_closed() && outcome.exit_status == cluster::stopped_exit_status && !has_sigterm_) return 1;
+  return std::max(outcome.exit_status, has_output_failed() || printer_.is_pipe_closed() ? 1 : 0);
 }
 
 void RunRecorder::write_status() {

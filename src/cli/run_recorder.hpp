@@ -24,8 +24,10 @@ class RunRecorder {
   int finish();
   /// Whether an election reports that too few nodes answer.
   [[nodiscard]] bool is_waiting_for_nodes() const { return status_.active_nodes.empty() && !status_.message.empty(); }
-  /// Whether the reader of standard output has gone, or its disk is full.
+  /// Whether a line can be neither printed nor saved, as on a full disk.
   [[nodiscard]] bool has_output_failed() const { return !printer_.get_error().empty(); }
+  /// The launcher has received SIGTERM, which explains a closed pipe of standard output.
+  void record_sigterm() { has_sigterm_ = true; }
   [[nodiscard]] OutputPrinter& get_printer() { return printer_; }
 
  private:
@@ -47,6 +49,7 @@ class RunRecorder {
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   std::uint64_t progress_position_ = 0;
   std::optional<cluster::Outcome> outcome_;
+  bool has_sigterm_ = false;
 };
 
 }  // namespace reprise::cli

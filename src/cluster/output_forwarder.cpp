@@ -49,6 +49,7 @@ void OutputForwarder::emit_lines(OutputLines output) {
     const bool is_last = ++index == output.first_index + output.lines.size();
     if ((is_repeat || is_last) && !batch.lines.empty()) node_.host.emit_event(std::exchange(batch, empty_batch));
   }
+  if (const auto notice = node_.printed_lines.take_notice()) node_.log(*notice);
 }
 
 void OutputForwarder::announce_line_count() {

@@ -1,5 +1,6 @@
 #include "cluster/printed_lines.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -58,8 +59,10 @@ bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
 void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (std::exchange(end_index_, index + 1) != index || index >= next_index_) unverified_lines_.clear();
   if (index < next_index_) {
-    if (index < last_lines_.first_index || last_lines_.hashes[index - last_lines_.first_index] != hash_line(line))
-      unverified_lines_.emplace_back(line);
+    const bool has_hash = index >= last_lines_.first_index;
+    const bool is_changed = has_hash && last_lines_.hashes[index - last_lines_.first_index] != hash_line(line);
+    if (is_changed && !first_changed_index_) first_changed_index_ = index;
+    if (is_changed || !has_hash) unverified_lines_.emplace_back(line);
     if (unverified_lines_.size() > max_hash_count) unverified_lines_.pop_front();
     return;
   }
@@ -80,6 +83,14 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
 std::vector<std::string> PrintedLines::take_lines_of_shorter_run() {
   const std::deque<std::string> lines = std::exchange(unverified_lines_, {});
   return end_index_ < line_count_ ? std::vector(lines.begin(), lines.end()) : std::vector<std::string>();
+}
+
+std::optional<std::string> PrintedLines::take_notice() {
+  if (!first_changed_index_ || std::exchange(is_notice_taken_, true)) return std::nullopt;
+  return fmt::format(
+      "line {} of standard output has another text after the restart. It and the other repeated lines are not printed "
+      "again; program.log has them",
+      *first_changed_index_ + 1);
 }
 
 void PrintedLines::raise_line_count(std::uint64_t line_count) {

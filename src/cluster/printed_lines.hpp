@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,8 @@ class PrintedLines {
   /// Call when the run has completed. If it has fewer lines than were printed, its last ones were no repeats after all,
   /// and this returns those that are not known to have appeared.
   std::vector<std::string> take_lines_of_shorter_run();
+  /// Returns a message once, after add_line() has received a repeat whose text differs from the printed line.
+  std::optional<std::string> take_notice();
   /// Another process has printed the lines before `line_count`.
   void raise_line_count(std::uint64_t line_count);
 
@@ -58,6 +61,8 @@ class PrintedLines {
   std::deque<std::string> unverified_lines_;  ///< The last repeats whose text may be new, since a line was printed.
   std::uint64_t end_index_ = 0;               ///< Follows that of the last add_line().
   std::uint64_t command_hash_ = 0;
+  std::optional<std::uint64_t> first_changed_index_;  ///< Of a repeat with another text.
+  bool is_notice_taken_ = false;
   bool has_new_lines_ = false;
 };
 

@@ -1,6 +1,6 @@
 # Preloaded into the program and all its descendants, so it needs nothing but libc, and no sanitizer's runtime. The C
 # library declares paths as non-null, but some callers pass null. dlopen() needs the tail call of -O2.
-file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp)
+file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp ../supervision/preload/*.cpp)
 add_library(reprise-files MODULE ${preload_sources})
 target_include_directories(reprise-files PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(reprise-files PRIVATE -O2 -fno-exceptions -fno-sanitize=all -fno-delete-null-pointer-checks

@@ -38,6 +38,14 @@ std::string format_variable(std::string_view bytes) {
   return fmt::format("the bytes {:02x}{}", fmt::join(prefix, ""), prefix.size() < bytes.size() ? "..." : "");
 }
 
+[[noreturn]] void refuse_legacy_jump(std::string_view obstacle) {
+  throw Error(fmt::format(
+      "cannot resume: Reprise 0.4 has started this run, and its checkpoint needs a jump of the loop state, but has no "
+      "record of the files in the skipped iterations: {}. Finish the run with that version, or write its fields to a "
+      "store with `reprise export`, and start a new run that reads them with load_fields",
+      obstacle));
+}
+
 }  // namespace
 
 Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get_memory_(std::move(get_memory)) {
@@ -111,6 +119,7 @@ CheckpointMetadata Resumer::create_metadata() const {
 }
 
 void Resumer::record_launch(LaunchView launch, CallSite site, std::uint64_t offset) {
+  if (launch.has_output() && loop_ && !std::exchange(loop_->has_output, true)) check_legacy_jump();
   if (!stream_.context.checkpoints || (!target_ && stream_.context.options.node_index != 0)) return;
   if (const auto evidence =
           launch_sampler_.add_launch(launch, site, stream_.position + offset, stream_.state.argument_digest);
@@ -349,6 +358,11 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
     if (target_ && target_->loop) {
       if (!is_recovery_) check_initial_values(state);
       const LoopMark& mark = *target_->loop;
+      if (!mark.declarations && files::has_server()) {
+        if (const std::string& obstacle = loop_->guard->find_lasting_obstacle(); !obstacle.empty())
+          refuse_legacy_jump(obstacle);
+        loop_->legacy_path_call_count = files::get_path_call_count();
+      }
       jump_to(mark, state);
       has_jumped_ = true;
       files::report_skipped_launches(mark.declarations);
@@ -362,6 +376,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   } else if (state.bytes.compare(0, state.counter_size, loop_->first_counter) == 0) {
     loop_->guard->set_lasting_obstacle("the loop counter has had its first value again");
   }
+  check_legacy_jump();
   // A program opens its log before the loop, or in the first iteration.
   if (++loop_->iteration_count <= 2 && stream_.context.supervisor &&
       stream_.context.supervisor->has_other_output_stream())
@@ -378,6 +393,14 @@ void Resumer::start_loop(const detail::LoopState& state) {
   initial_loop_values_ = state.bytes;
   for (const DynamicFuture& future : state.futures)
     initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
+}
+
+void Resumer::check_legacy_jump() const {
+  if (loop_->has_output && loop_->legacy_path_call_count &&
+      loop_->legacy_path_call_count != files::get_path_call_count()) {
+    refuse_legacy_jump(
+        fmt::format("the loop writes output files, and code outside tasks uses {} in it", files::get_last_used_path()));
+  }
 }
 
 void Resumer::adopt_target_mark() {

@@ -80,6 +80,9 @@ class Resumer {
     Duration start_time{0};
     Duration previous_mark_time{0};
     Duration mark_time{0};
+    /// Set by a jump to a mark of Reprise 0.4, to files::get_path_call_count().
+    std::optional<std::uint64_t> legacy_path_call_count{};
+    bool has_output = false;
   };
 
   [[nodiscard]] ResumeReader* get_reader() const;
@@ -97,6 +100,8 @@ class Resumer {
   void restore_measurements();
   void start_loop(const detail::LoopState& state);
   void adopt_target_mark();
+  /// After a jump to a mark of Reprise 0.4, throws Error once the loop has both written outputs and used a path.
+  void check_legacy_jump() const;
   /// Whether a jump can reach this call of register_loop_state. If not, logs why.
   bool can_mark_loop();
   void mark_loop(const detail::LoopState& state);

@@ -2,10 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <set>
 #include <sstream>
@@ -60,35 +59,6 @@ std::set<ino_t> list_packet_connections() {
   return inodes;
 }
 
-/// `description` is the content of a thread's file "syscall".
-bool is_finite_wait(const std::string& description) {
-  std::istringstream fields(description);
-  long number = -1;
-  std::array<std::uint64_t, 5> arguments{};
-  fields >> number >> std::hex;
-  for (std::uint64_t& argument : arguments) fields >> argument;
-  if (!fields) return false;
-  switch (number) {
-    case SYS_poll:
-      return static_cast<int>(arguments[2]) >= 0;
-    case SYS_epoll_wait:
-    case SYS_epoll_pwait:
-      return static_cast<int>(arguments[3]) >= 0;
-    case SYS_ppoll:
-    case SYS_rt_sigtimedwait:
-      return arguments[2] != 0;
-    case SYS_epoll_pwait2:
-    case SYS_futex:
-    case SYS_semtimedop:
-      return arguments[3] != 0;
-    case SYS_select:
-    case SYS_pselect6:
-      return arguments[4] != 0;
-    default:
-      return number == SYS_flock || number == SYS_fcntl || number == SYS_pause;
-  }
-}
-
 }  // namespace
 
 ProcessStatus read_process_status(pid_t pid) { return read_status_file(fmt::format("/proc/{}/stat", pid)); }
@@ -105,6 +75,15 @@ std::vector<pid_t> list_process_tree(pid_t root, pid_t leaf_pid) {
       std::istringstream children(read_process_file(thread / "children"));
       for (pid_t child = 0; children >> child;) pids.push_back(child);
     }
+  }
+  return pids;
+}
+
+std::vector<pid_t> list_process_group(pid_t group) {
+  std::vector<pid_t> pids;
+  for (const auto& entry : fs::directory_iterator("/proc")) {
+    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    if (pid > 0 && getpgid(pid) == group) pids.push_back(pid);
   }
   return pids;
 }
@@ -137,13 +116,6 @@ ThreadActivity read_thread_activity(pid_t pid) {
     activity.has_timer |= is_in("nanosleep");
   }
   return activity;
-}
-
-bool is_in_finite_wait(pid_t pid) {
-  if (!read_process_file(fmt::format("/proc/{}/timers", pid)).empty()) return true;
-  return std::ranges::any_of(list_entries(pid, "task"), [](const fs::path& thread) {
-    return is_finite_wait(read_process_file(thread / "syscall"));
-  });
 }
 
 std::optional<ProcessDescriptor> read_process_descriptor(pid_t pid, int number) {

@@ -24,6 +24,7 @@ bool has_variable(pid_t pid, const std::string& assignment);
 
 /// `root` and its descendants, each after its parent, without those below `leaf_pid`.
 std::vector<pid_t> list_process_tree(pid_t root, pid_t leaf_pid = 0);
+std::vector<pid_t> list_process_group(pid_t group);
 
 /// The bytes that `pid` has passed to write().
 std::uint64_t read_written_bytes(pid_t pid);
@@ -37,9 +38,6 @@ struct ThreadActivity {
   bool has_timer = false;  ///< Some thread is in sleep().
 };
 ThreadActivity read_thread_activity(pid_t pid);
-/// Whether `pid` has a POSIX timer, as timeout(1) does, or a thread in a system call that has a timeout or waits for a
-/// file lock. pause() counts too, since /proc does not show a pending alarm().
-bool is_in_finite_wait(pid_t pid);
 
 struct ProcessDescriptor {
   int number = 0;

@@ -78,6 +78,19 @@ TEST(StoredStateTest, ARecordThatALaterEpochHasAbandonedIsNotSelected) {
   EXPECT_EQ(storage::select_stored_state(states).record, "");
 }
 
+TEST(StoredStateTest, OneNodeOfVersion4MayHaveOverwrittenALargerRun) {
+  std::array<storage::StoredState, 3> states;
+  for (std::uint32_t node = 0; node < states.size(); ++node) {
+    states[node].node = node;
+    states[node].run.run_id = node == 0 ? "new" : "overwritten";
+    states[node].lineage.emplace();
+    states[node].record = encode_commit_record(create_record());
+  }
+  EXPECT_THAT([&] { storage::select_stored_state(states); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("the node directories hold both")));
+  EXPECT_EQ(storage::select_stored_state(std::span(states).first(1)).run.run_id, "new");
+}
+
 // The fixture is step 3 of the default Workload, written by three nodes in epoch 1. Never regenerate it.
 TEST(FormatTest, OpensVersion1) {
   const Path fixture = Path(REPRISE_SOURCE_DIRECTORY) / "tests/checkpoint/format-version-1";

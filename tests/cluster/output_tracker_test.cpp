@@ -102,6 +102,16 @@ TEST(PrintedLines, RepeatWhateverTheirText) {
   EXPECT_FALSE(lines.is_repeat(1, "took 9.5 s\n"));
 }
 
+TEST(PrintedLines, ReportTheFirstRepeatWithAnotherText) {
+  PrintedLines lines;
+  for (int round = 0; round < 2; ++round) lines.add_line(0, "step 0\n");
+  lines.add_line(1, "took 9.5 s\n");
+  EXPECT_EQ(lines.take_notice(), std::nullopt);
+  lines.add_line(1, "step 1\n");
+  EXPECT_THAT(lines.take_notice().value_or(""), ::testing::StartsWith("line 2 of standard output has another text"));
+  EXPECT_EQ(lines.take_notice(), std::nullopt);
+}
+
 TEST(PrintedLines, AtTheEndOfAFailedRunRepeatOnlyWithEqualText) {
   PrintedLines failed;
   for (int index = 0; index < 10000; ++index) failed.add_line(index, std::to_string(index));

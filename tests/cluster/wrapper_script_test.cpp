@@ -35,6 +35,12 @@ class WrapperScript : public ::testing::Test {
     return pids;
   }
 
+  void wait_for_next_checkpoint() {
+    const auto position = wait_for_status(directory / "run", has_checkpoint)["last_acknowledged_position"];
+    wait_for_status(directory / "run",
+                    [&](const auto& status) { return status["last_acknowledged_position"] > position; });
+  }
+
   void signal_process(const std::string& name, int signal_number) {
     const std::vector<pid_t> pids = list_processes();
     const auto pid = std::ranges::find_if(pids, [&](pid_t pid) { return read_command_line(pid).starts_with(name); });
@@ -102,6 +108,69 @@ TEST_F(WrapperScript, EndsWithItsProgramWhenASchedulerSignalsEveryProcess) {
   EXPECT_TRUE(exists(directory / "ended") && exists(directory / "finished"));
 }
 
+class SignalledHelper : public WrapperScript, public ::testing::WithParamInterface<NamedScript> {};
+
+// The helpers get the signal before the launcher.
+TEST_P(SignalledHelper, LeavesAFinalCheckpoint) {
+  BackgroundCommand run = start_script(GetParam().text);
+  for (const pid_t pid : list_processes()) kill(pid, SIGTERM);
+  wait_for_next_checkpoint();
+  kill(run.get_pid(), SIGTERM);
+  const CommandResult stopped = run.wait();
+  ASSERT_EQ(stopped.exit_status, 143) << stopped;
+  EXPECT_THAT(stopped.standard_error, HasSubstr("stopped at the checkpoint"));
+  EXPECT_THAT(stopped.standard_error, Not(HasSubstr("epoch 2")));
+  EXPECT_THAT(stopped.standard_error, Not(HasSubstr("has ended")));
+  EXPECT_EQ(stopped.standard_output + start_script(GetParam().text, {"--resume"}).wait().standard_output,
+            get_plain_output("$0 1500"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    WrapperScript, SignalledHelper,
+    ::testing::Values(NamedScript{"InPoll", "set -e; : > log; $0 1500 >> log & tail -n +1 -f --pid=$! log; wait $!"},
+                      NamedScript{"InSelect",
+                                  "perl -e 'select undef, undef, undef, 1000; warn q(has ended)' & $0 1500; kill $!"},
+                      NamedScript{"InSleep", "perl -e 'sleep 1000; warn q(has ended)' & $0 1500; kill $!"},
+                      NamedScript{"WithTheEnvironmentOfTheProgramsChildren",
+                                  "(unset REPRISE_AGENT_LINK; exec sh -c 'sleep 1000; echo has ended >&2') & "
+                                  "$0 1500; kill $!"}),
+    [](const auto& information) { return information.param.name; });
+
+TEST_F(WrapperScript, DoesNotActOnAHelperThatASchedulerHasEnded) {
+  // The direct system call removes the filter, which a static executable lacks too.
+  const std::string script = R"($0 1500 & perl -e '$action = chr(0) x 32; syscall 13, 15, $action, 0, 8; sleep 1000'
+                                echo has ended >&2; exit 3)";
+  BackgroundCommand run = start_script(script);
+  for (const pid_t pid : list_processes()) kill(pid, SIGTERM);
+  kill(run.get_pid(), SIGTERM);
+  const CommandResult stopped = run.wait();
+  EXPECT_EQ(stopped.exit_status, 143) << stopped;
+  EXPECT_THAT(stopped.standard_error, HasSubstr("stopped at the checkpoint"));
+  EXPECT_THAT(stopped.standard_error, Not(HasSubstr("has ended")));
+}
+
+class EndedReader : public WrapperScript, public ::testing::WithParamInterface<NamedScript> {};
+
+TEST_P(EndedReader, StopsTheRunAtACheckpointAndLosesNoLine) {
+  const std::string script = R"("$0" run --nodes=2 --workers=1 --run-directory=run -- "$1" 1500 | sh -c "$2" > log
+                                exit ${PIPESTATUS[0]})";
+  const CommandResult stopped =
+      run_command({"bash", "-c", script, get_program_path("reprise"), step_program, GetParam().text}, default_timeout,
+                  directory.get_path());
+  EXPECT_EQ(stopped.exit_status, 1) << stopped;
+  EXPECT_THAT(stopped.standard_error, HasSubstr("stopped at the checkpoint"));
+  EXPECT_THAT(stopped.standard_error, HasSubstr("the reader of standard output has ended"));
+  EXPECT_EQ(read_file(directory / "log") + start_script("exec $0 1500", {"--resume"}).wait().standard_output,
+            get_plain_output("$0 1500"));
+  EXPECT_FALSE(exists(directory / "run/unread-output"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    WrapperScript, EndedReader,
+    ::testing::Values(NamedScript{"WithLinesInThePipe", R"(read -r line; echo "$line"; sleep 0.1)"},
+                      NamedScript{"WithAConsumedLine", R"(read -r line; echo "$line"; read -r line)"}),
+    [](const auto& information) { return information.param.name; });
+
 TEST_F(WrapperScript, DoesNotContinueAfterARefusedCheckpoint) {
   ASSERT_EQ(start_script("$0 100; true").wait().exit_status, 0);
   const CommandResult result = start_script("$0 100 changed; echo has continued >&2", {"--resume"}).wait();
@@ -163,17 +232,19 @@ TEST_F(WrapperScript, LetsAFilterFinishWhosePipeAnIdleProcessHolds) {
   EXPECT_EQ(read_file(directory / "sorted"), get_plain_output("$0 500 | sort"));
 }
 
-TEST_F(WrapperScript, EndsAMonitorLoopBetweenItsWrites) {
-  const CommandResult result =
-      start_script("$0 5; while sleep 2; do { echo begin; sleep 2; echo end; } >> log; done &").wait();
+TEST_F(WrapperScript, EndsAFollowerAndLetsItsFilterFinish) {
+  const CommandResult result = start_script(": > log; tail -n +1 -f log | sort > sorted & $0 500 >> log").wait();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_THAT(read_file(directory / "log"), ::testing::EndsWith("end\n"));
+  EXPECT_EQ(read_file(directory / "sorted"), get_plain_output("$0 500 | sort"));
 }
 
-TEST_F(WrapperScript, FailsAndNamesAWriterThatDoesNotEnd) {
-  const CommandResult result = start_script("$0 5; sleep 1000 > archive &").wait();
+TEST_F(WrapperScript, FailsAndNamesTheProcessesThatDoNotEnd) {
+  const CommandResult result = start_script(R"($0 5; perl -e 'sleep; print' > archive &
+                                               while sleep 1000; do echo line >> log; done &)")
+                                   .wait();
   EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, ::testing::ContainsRegex("sleep .* writes .*archive"));
+  EXPECT_THAT(result.standard_error, ::testing::ContainsRegex("perl .* writes .*archive"));
+  EXPECT_THAT(result.standard_error, HasSubstr("bash (pid"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create-loop-fixture.sh PREFIX DIRECTORY
-# Saves two cases with loop state of the release that is installed in PREFIX, in loop.tar.xz. Never replace an existing one.
+# Saves cases with loop state of the release that is installed in PREFIX, in loop.tar.xz and long-loop.tar.xz. The second
+# has discarded a part of its wait log. Never replace an existing archive.
 set -euo pipefail
 sources=$(realpath "$(dirname "$0")")
 target=$(realpath "$2")
@@ -18,3 +19,6 @@ for case in open consumed; do
   (cd $case && reprise run --nodes 2 --workers 1 --run-directory run -- ../program 40)
 done
 tar cJf "$target/loop.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} open consumed
+mkdir long
+(cd long && seq 30100 >wind.txt && reprise run --workers 1 --run-directory run -- ../program 30000)
+tar cJf "$target/long-loop.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} long

@@ -143,11 +143,15 @@ class ReleasedLoop : public ::testing::Test {
  protected:
   void SetUp() override { extract_archive("0.4.0/loop.tar.xz", directory); }
 
-  void expect_total(const std::string& name, const std::string& step_count, const std::string& total) const {
-    const CommandResult result = run_command(
+  [[nodiscard]] CommandResult resume_run(const std::string& name, const std::string& step_count) const {
+    return run_command(
         {get_program_path("reprise"), "run", "--run-directory=run", "--nodes=2", "--workers=1", "--resume",
          "--accept-changed-program", "--", (REPRISE_BINARY_DIRECTORY "/test-bin/forcing_program_cpp"), step_count},
         default_timeout, directory / name);
+  }
+
+  void expect_total(const std::string& name, const std::string& step_count, const std::string& total) const {
+    const CommandResult result = resume_run(name, step_count);
     EXPECT_EQ(result.standard_output, total + '\n') << result;
   }
 
@@ -162,6 +166,21 @@ TEST_F(ReleasedLoop, ResumeReadsTheNextRecordOfAnOpenFile) {
 TEST_F(ReleasedLoop, ResumeJumpsIfAConsumedInputIsGone) {
   fs::remove(directory / "consumed/wind-0.txt");
   expect_total("consumed", "60", "123");
+}
+
+TEST_F(ReleasedLoop, RefusesAJumpPastAnOpenFileAndExportsTheFields) {
+  const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/long-loop.tar.xz";
+  ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+  const CommandResult result = resume_run("long", "30020");
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(result.standard_output, "");
+  EXPECT_THAT(result.standard_error, HasSubstr("wind.txt is open at the start of the loop"));
+  EXPECT_THAT(result.standard_error, HasSubstr("`reprise export`"));
+  const CommandResult exported =
+      run_command({get_program_path("reprise"), "export", "--run-directory=run", "state.zarr"}, default_timeout,
+                  directory / "long");
+  EXPECT_EQ(exported.exit_status, 0) << exported;
+  EXPECT_TRUE(exists(directory / "long/state.zarr/momentum/0"));
 }
 
 }  // namespace

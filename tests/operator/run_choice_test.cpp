@@ -54,6 +54,11 @@ TEST_F(RunChoiceTest, AnyOneDiskOfAnotherRunIsIgnored) {
     for (NodeId old_node = 0; old_node < 5; ++old_node) {
       set_states(0, 5, is_released_format ? create_state("new", 0, 2, {}) : new_run);
       set_states(old_node, old_node + 1, is_released_format ? create_state("old", 0, 9, {}) : old_run);
+      // That release leaves the same states if it overwrites a larger run with one node.
+      if (is_released_format && old_node == 0) {
+        EXPECT_THAT(choose().conflict, HasSubstr("the node directories hold both"));
+        continue;
+      }
       EXPECT_EQ(plan_state().checkpoint.value().get_record().manifest_location, "new") << old_node;
     }
   }

@@ -31,7 +31,9 @@ TEST_F(SbatchTest, ResumeFromAppliesUntilItHasBeenCarriedOut) {
   // The first start ends before the program has run.
   EXPECT_EQ(run_job(0, concatenate(options, {"--nodes=0"}), 60), "");
   EXPECT_EQ(run_job(1, options, 60), get_expected_output(20, 60));
-  EXPECT_EQ(run_job(2, options, 80), get_expected_output(60, 80));
+  EXPECT_EQ(run_job(2, options, 60), get_expected_output(60, 60));
+  // Other arguments may be those of another member of an ensemble.
+  EXPECT_EQ(run_job(3, options, 80), get_expected_output(20, 80));
 }
 
 TEST_F(SbatchTest, OverwriteAppliesOnceEvenIfTheJobWasRequeuedBeforeItsScriptStarted) {

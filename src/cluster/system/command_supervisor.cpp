@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration status_timeout = 1s;
 /// After a failed command, the filters of its output get this time to pass on its last lines.
 constexpr Duration failed_command_wait_time = 1s;
+/// A scheduler signals the processes one by one, so the stop may be requested this long after a helper has ended.
+constexpr Duration stop_request_timeout = 2s;
 constexpr Duration reap_interval = 250ms;
 constexpr std::size_t max_announcement_count = 4096;
 constexpr int max_kill_round_count = 100;
@@ -116,6 +118,7 @@ bool CommandSupervisor::supervise_processes(const std::function<void()>& read_st
   receive_requests();
   // The senders continue when `reports` is destroyed.
   const std::vector<ChildReport> reports = std::exchange(reports_, {});
+  std::erase_if(held_reports_, [&](const auto& report) { return !is_stopping_ && report.first < get_time(); });
   if (!command_end_time_ && has_ended(command_handle_)) command_end_time_ = get_time();
   const bool is_reap_due = get_time() >= next_reap_time_;
   if (is_reap_due || command_end_time_) check_filters();
@@ -162,7 +165,12 @@ void CommandSupervisor::receive_requests() {
       send(connection.get(), "", 1, MSG_NOSIGNAL);
     // This covers a program that has not joined yet, its filters and the other commands of the script.
     if (request.kind == Kind::report_child) check_child_status(request.pid, request.value);
-    reports_.push_back({request, std::move(connection)});
+    // The script must not act on a helper that a scheduler's SIGTERM has ended: one that is static, or was starting.
+    if (request.kind == Kind::report_child && request.pid != program_pid_ &&
+        is_external_signal(request.pid, request.value, SIGTERM))
+      held_reports_.emplace_back(get_time() + stop_request_timeout, std::move(connection));
+    else
+      reports_.push_back({request, std::move(connection)});
   }
 }
 
@@ -193,14 +201,14 @@ void CommandSupervisor::check_script_processes() {
 }
 
 void CommandSupervisor::record_signal(const AgentRequest& request, pid_t sender) {
-  // The `sleep` of a monitor loop outlives the loop, and has its log open.
-  if (request.pid > 0) background_processes_.exempt_open_files(request.pid);
-  const std::vector<pid_t> new_pids =
-      request.value == SIGTERM ? std::vector{sender} : list_signal_targets(request.pid, sender);
+  const std::vector<pid_t> targets = list_signal_targets(request.pid, sender);
+  if (request.pid > 0 && request.value != SIGSTOP) background_processes_.dismiss_process_tree(targets.front());
   const std::scoped_lock lock(mutex_);
-  std::deque<pid_t>& pids = request.value == SIGTERM ? sigterm_senders_ : signal_targets_;
-  std::ranges::copy(new_pids, std::back_inserter(pids));
-  while (pids.size() > max_announcement_count) pids.pop_front();
+  std::ranges::copy(targets, std::back_inserter(request.value == SIGTERM ? sigterm_targets_ : signal_targets_));
+  if (request.value == SIGTERM) sigterm_senders_.push_back(sender);
+  for (std::deque<pid_t>* pids : {&signal_targets_, &sigterm_targets_, &sigterm_senders_}) {
+    while (pids->size() > max_announcement_count) pids->pop_front();
+  }
 }
 
 std::vector<pid_t> CommandSupervisor::list_signal_targets(pid_t target, pid_t sender) const {
@@ -217,9 +225,9 @@ std::vector<pid_t> CommandSupervisor::list_signal_targets(pid_t target, pid_t se
   return pids;
 }
 
-bool CommandSupervisor::is_signal_external(pid_t pid) const {
+bool CommandSupervisor::is_signal_external(pid_t pid, int signal_number) const {
   const pid_t group = read_process_status(pid).group;
-  return std::ranges::none_of(signal_targets_, [&](pid_t target) {
+  return std::ranges::none_of(signal_number == SIGTERM ? sigterm_targets_ : signal_targets_, [&](pid_t target) {
     return pid == 0 || target == all_processes || target == pid || target == -group;
   });
 }
@@ -246,7 +254,6 @@ void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid, i
 }
 
 void CommandSupervisor::inspect_program() {
-  background_processes_.exempt_open_files(program_pid_);
   check_filters();
   std::vector<pid_t> filter_pids;
   std::vector<pid_t> pids;
@@ -264,7 +271,6 @@ void CommandSupervisor::inspect_program() {
     if (!S_ISFIFO(stage.input.mode)) continue;
     std::ranges::copy(stage.readers, std::back_inserter(pids));
     std::ranges::copy(stage.readers, std::back_inserter(filter_pids));
-    for (const pid_t reader : stage.readers) background_processes_.exempt_open_files(reader);
   }
   unreported_pids_.try_emplace(program_pid_);
   for (const pid_t pid : filter_pids) unreported_pids_.try_emplace(pid);
@@ -281,8 +287,13 @@ void CommandSupervisor::check_filters() {
   check_script_processes();
 }
 
+bool CommandSupervisor::is_external_signal(pid_t pid, int wait_status, int signal_number) const {
+  return WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == signal_number && is_signal_external(pid, signal_number);
+}
+
 bool CommandSupervisor::is_external_kill(pid_t pid, int wait_status) const {
-  return WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL && is_signal_external(pid);
+  return is_external_signal(pid, wait_status, SIGKILL) ||
+         (std::ranges::count(filter_pids_, pid) != 0 && is_external_signal(pid, wait_status, SIGTERM));
 }
 
 // The kernel sets the status of a process before it closes its descriptors.
@@ -363,31 +374,23 @@ bool CommandSupervisor::wait_for_background_processes() {
   }
   if (get_time() < next_scan_time_) return true;
   next_scan_time_ = get_time() + BackgroundProcesses::scan_interval;
-  // The files of the other ranks are private copies.
-  const bool has_results = has_rank_zero_ && wait_status == 0;
   const std::vector<pid_t> pids = list_processes();
+  if (pids.empty()) return false;
   const Duration elapsed_time = get_time() - *command_end_time_;
-  if (!background_processes_.has_unfinished_work(pids, has_results, elapsed_time)) return release_filters(pids);
-  if (elapsed_time < (wait_status == 0 ? background_processes_.get_deadline() : failed_command_wait_time)) return true;
-  if (const std::string writers = background_processes_.describe_writers(pids); has_results && !writers.empty()) {
-    error_ = fmt::format(
-        "background processes have not finished {} s after the end of the program, and are killed: {}. Wait for them, "
-        "or end them, before the program or its script exits",
-        BackgroundProcesses::max_wait_time.count(), writers);
-  }
-  return false;
-}
-
-bool CommandSupervisor::release_filters(const std::vector<pid_t>& pids) {
-  const auto is_filter = [&](pid_t pid) { return std::ranges::count(filter_pids_, pid) != 0; };
-  if (std::exchange(has_released_filters_, true) || std::ranges::none_of(pids, is_filter)) return false;
-  for (const pid_t pid : pids) {
-    if (is_filter(pid)) continue;
+  const bool is_idle = background_processes_.check_idleness(pids);
+  for (const pid_t pid : is_idle ? background_processes_.list_disposable_processes(pids) : std::vector<pid_t>()) {
     record_signal({AgentRequest::Kind::announce_signal, pid, SIGKILL}, getpid());
     kill(pid, SIGKILL);
   }
-  background_processes_.restart_idle_count();
-  return true;
+  if (wait_status != 0) return elapsed_time < failed_command_wait_time;
+  // The files of the other ranks are private copies.
+  if (!has_rank_zero_) return !is_idle && elapsed_time < BackgroundProcesses::max_wait_time;
+  if (elapsed_time < BackgroundProcesses::max_wait_time) return true;
+  error_ = fmt::format(
+      "background processes have not finished {} s after the end of the command, and are killed, so their files may "
+      "be missing: {}. Wait for them, or end them, before the program or its script exits",
+      BackgroundProcesses::max_wait_time.count(), describe_processes(pids));
+  return false;
 }
 
 std::vector<pid_t> CommandSupervisor::list_processes() const {
@@ -413,6 +416,7 @@ void CommandSupervisor::kill_processes() {
   has_ended(program_handle_, -1);
   listener_ = Descriptor();
   connections_.clear();
+  held_reports_.clear();
   held_pipes_.clear();
   reap_orphans();
 }
@@ -438,7 +442,7 @@ bool CommandSupervisor::is_suspended() const {
   const auto is_stopped = [&](pid_t pid) { return pid != get_pid() && read_process_status(pid).state == 'T'; };
   return std::ranges::any_of(essential_pids_, is_stopped) ||
          std::ranges::any_of(list_script_processes(), [&](pid_t pid) {
-           return is_stopped(pid) && is_signal_external(pid) && (!has_program || has_script_pipe(pid));
+           return is_stopped(pid) && is_signal_external(pid, SIGSTOP) && (!has_program || has_script_pipe(pid));
          });
 }
 

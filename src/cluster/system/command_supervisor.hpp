@@ -50,6 +50,7 @@ class CommandSupervisor {
   // These are thread-safe.
   [[nodiscard]] pid_t get_pid() const { return command_.get_pid(); }
   void set_rank_zero(bool has_rank_zero) { has_rank_zero_ = has_rank_zero; }
+  void set_stopping(bool is_stopping) { is_stopping_ = is_stopping; }
   /// Makes wait_for_exit() report SIGKILL, even if only background processes were left to kill.
   void require_recovery() { needs_recovery_ = true; }
   void kill_command() const { command_.send_signal(SIGKILL); }
@@ -68,19 +69,18 @@ class CommandSupervisor {
   void inspect_program();
   /// Finds a killed filter that nobody reaps, such as that of `./model > >(tee log)`.
   void check_filters();
+  [[nodiscard]] bool is_external_signal(pid_t pid, int wait_status, int signal_number) const;
+  /// Whether the end of `pid` is a fault: a SIGKILL from outside the command, or such a SIGTERM to a filter.
   [[nodiscard]] bool is_external_kill(pid_t pid, int wait_status) const;
   void check_child_status(pid_t pid, int wait_status);
   void record_signal(const AgentRequest& request, pid_t sender);
   /// The entries of `signal_targets_` for a kill() of `target` by `sender`.
   [[nodiscard]] std::vector<pid_t> list_signal_targets(pid_t target, pid_t sender) const;
-  /// Whether no process of the command has sent SIGKILL or SIGSTOP to `pid`, which is 0 if it is unknown.
-  [[nodiscard]] bool is_signal_external(pid_t pid) const;
+  /// Whether no process of the command has sent `signal_number` to `pid`, which is 0 if it is unknown.
+  [[nodiscard]] bool is_signal_external(pid_t pid, int signal_number) const;
   void check_program_end(const std::vector<ChildReport>& reports, const std::function<void()>& read_streams);
   void handle_program_end(std::optional<int> wait_status);
   bool wait_for_background_processes();
-  /// Kills those of the idle `pids` that may keep the end of file from a filter. Returns whether to wait for that
-  /// filter.
-  bool release_filters(const std::vector<pid_t>& pids);
   [[nodiscard]] bool is_program_running() const { return program_pid_ != 0 && !has_program_ended_; }
   /// Without zombies. Each follows its parent.
   [[nodiscard]] std::vector<pid_t> list_processes() const;
@@ -94,11 +94,14 @@ class CommandSupervisor {
   Descriptor listener_;
   std::vector<std::pair<Descriptor, pid_t>> connections_;  ///< Their requests have not arrived yet.
   std::vector<ChildReport> reports_;
+  /// The connections of blocked waits, each with the time at which it continues unless the run stops.
+  std::vector<std::pair<Duration, Descriptor>> held_reports_;
   Descriptor link_;
   Descriptor output_;
   ChildProcess command_;
   Descriptor command_handle_;
   std::atomic<bool> has_rank_zero_ = false;
+  std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> needs_recovery_ = false;
 
   std::atomic<pid_t> program_pid_ = 0;
@@ -123,13 +126,13 @@ class CommandSupervisor {
 
   BackgroundProcesses background_processes_;
   std::optional<Duration> command_end_time_;
-  bool has_released_filters_ = false;
   Duration next_scan_time_{0};
   Duration next_reap_time_{0};
 
   mutable std::mutex mutex_;
   std::vector<pid_t> essential_pids_;  ///< The running program, its ancestors within the command, and its filters.
   std::deque<pid_t> signal_targets_;   ///< Of the last announcements of SIGKILL and SIGSTOP. Negative for a group.
+  std::deque<pid_t> sigterm_targets_;
   std::deque<pid_t> sigterm_senders_;
   /// The children that a process had when it executed a program. Complete once the program has joined.
   std::map<pid_t, std::vector<pid_t>> inherited_children_;

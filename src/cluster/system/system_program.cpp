@@ -82,6 +82,7 @@ class SystemProgram final : public Program {
 
   void send_command(const ProgramCommand& command) override {
     settings_.files->observe_command(command);
+    command_->set_stopping(command.is_stop_requested);
     send_message(command);
   }
 

@@ -14,7 +14,11 @@ def check_archive(scenario: Scenario) -> Verdict:
     script = f"{scenario.build_program('empty_model.c')}; (sleep {seconds}; echo done > archive.txt) &"
     process = scenario.complete_run("--nodes 1 --workers 1", ["bash", "-c", script], directory, 120)
     content = read_text(directory / "archive.txt")
-    return (process.status, content) == (0, "done\n"), "status 0 and archive.txt", f"{process.status} and {content!r}"
+    actual = f"{process.describe_result()} and {content!r}"
+    if scenario.is_control:
+        return (process.status, content) == (0, "done\n"), "status 0 and archive.txt", actual
+    is_reported = "background processes have not finished" in process.error and "sleep (pid" in process.error
+    return process.status == 1 and is_reported, "status 1 and an error that names the child", actual
 
 
 run_scenario(check_archive)

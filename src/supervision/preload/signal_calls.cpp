@@ -1,8 +1,11 @@
-// Filters SIGTERM in a wrapper script and its children. A batch scheduler sends it to every process, and these must
-// live until the final checkpoint. They cannot just ignore it: a shell passes that on to all its children, whatever
-// their traps, and `kill $!` would then have no effect. So a handler drops the signal unless its sender belongs to the
-// command, and sigaction() hides that handler.
+// Filters SIGTERM in a wrapper script and in the commands that it or the program starts. A batch scheduler sends it to
+// every process, and these must live until the final checkpoint. They cannot just ignore it: a shell passes that on to
+// all its children, whatever their traps, and `kill $!` would then have no effect. So a handler drops the signal unless
+// its sender belongs to the command, sigaction() hides that handler, and a wait that it has interrupted is restarted.
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
 
 #include <charconv>
 #include <csignal>
@@ -25,6 +28,8 @@ Filter filter = Filter::unknown;
 pid_t command_pid = 0;  ///< Set in the process that the agent has started, which drops every SIGTERM.
 /// The default action has a handler of its own, so a child of vfork() can select it without overwriting this.
 Action handler_action{};
+pid_t agent_pid = 0;
+[[gnu::tls_model("initial-exec")]] thread_local volatile std::sig_atomic_t has_dropped_signal = 0;
 
 /// Returns -1 if `pid` has ended.
 pid_t read_parent_pid(pid_t pid) {
@@ -37,14 +42,42 @@ pid_t read_parent_pid(pid_t pid) {
   return name_end != nullptr ? static_cast<pid_t>(std::strtol(name_end + std::strlen(") S "), nullptr, 10)) : -1;
 }
 
-bool is_delivered(const siginfo_t& information) {
-  if (getpid() == command_pid) return false;
+/// Returns `agent_pid` for a descendant of the agent, and -1 if `pid` or one of its ancestors has ended.
+pid_t find_root_pid(pid_t pid) {
   const int previous_error = errno;
-  pid_t ancestor = information.si_pid;
-  while (ancestor > 1 && ancestor != get_agent_pid()) ancestor = read_parent_pid(ancestor);
+  while (pid > 1 && pid != agent_pid) pid = read_parent_pid(pid);
   errno = previous_error;
-  return ancestor == get_agent_pid() ||
-         (ancestor < 0 && call_agent({AgentRequest::Kind::identify_sender, information.si_pid}));
+  return pid;
+}
+
+bool is_sent_by_command(pid_t sender_pid) {
+  const pid_t root_pid = find_root_pid(sender_pid);
+  if (root_pid == agent_pid) return true;
+  if (get_agent_pid() != 0) return root_pid < 0 && call_agent({AgentRequest::Kind::identify_sender, sender_pid});
+  // The children of the program announce no signals, and may be in another PID namespace.
+  return root_pid < 0 || find_root_pid(getpid()) != agent_pid;
+}
+
+bool is_delivered(const siginfo_t& information) {
+  has_dropped_signal = getpid() == command_pid || !is_sent_by_command(information.si_pid) ? 1 : 0;
+  return has_dropped_signal == 0;
+}
+
+/// Repeats `wait` while a dropped SIGTERM interrupts it. SA_RESTART does not apply to these calls.
+template <class Wait>
+int restart_wait(Wait wait) {
+  for (const int previous_error = errno;; errno = previous_error) {
+    has_dropped_signal = 0;
+    const int result = wait();
+    if (result != -1 || errno != EINTR || has_dropped_signal == 0) return result;
+  }
+}
+
+/// The address of the file server begins with a mount namespace and the agent's pid. Returns 0 outside a run.
+pid_t read_server_pid() {
+  const char* address = std::getenv(server_variable);
+  const char* separator = address != nullptr ? std::strchr(address, '-') : nullptr;
+  return separator != nullptr ? static_cast<pid_t>(std::strtol(separator + 1, nullptr, 10)) : 0;
 }
 
 void filter_default_action(int signal_number, siginfo_t* information, void* /*context*/) {
@@ -83,7 +116,8 @@ int set_filtered_action(Action action) {
 /// The constructor of another library may set an action before that of this one runs.
 [[gnu::constructor]] void start_filter() {
   if (filter != Filter::unknown || environ == nullptr) return;
-  filter = get_agent_pid() != 0 ? Filter::active : Filter::inactive;
+  agent_pid = get_agent_pid() != 0 ? get_agent_pid() : read_server_pid();
+  filter = agent_pid != 0 ? Filter::active : Filter::inactive;
   if (filter == Filter::inactive) return;
   if (getppid() == get_agent_pid() && getpgrp() == getpid() && getsid(0) != getpid()) command_pid = getpid();
   // The agent starts the command with SIGTERM ignored, in case it does not load this library.
@@ -138,5 +172,52 @@ sighandler_t signal(int signal_number, sighandler_t handler) noexcept {
   action.sa_flags = SA_RESTART;
   const Action visible_action = get_visible_action();
   return set_filtered_action(action) == 0 ? visible_action.sa_handler : SIG_ERR;
+}
+
+int poll(pollfd* sources, nfds_t count, int timeout) {
+  return restart_wait([&] { return REPRISE_NEXT(poll)(sources, count, timeout); });
+}
+
+// NOLINTNEXTLINE(*-reserved-identifier, *-identifier-naming)
+int __poll_chk(pollfd* sources, nfds_t count, int timeout, std::size_t size) {
+  return restart_wait([&] { return REPRISE_NEXT(__poll_chk)(sources, count, timeout, size); });
+}
+
+int ppoll(pollfd* sources, nfds_t count, const timespec* timeout, const sigset_t* mask) {
+  return restart_wait([&] { return REPRISE_NEXT(ppoll)(sources, count, timeout, mask); });
+}
+
+int select(int count, fd_set* readers, fd_set* writers, fd_set* others, timeval* timeout) {
+  return restart_wait([&] { return REPRISE_NEXT(select)(count, readers, writers, others, timeout); });
+}
+
+int pselect(int count, fd_set* readers, fd_set* writers, fd_set* others, const timespec* timeout,
+            const sigset_t* mask) {
+  return restart_wait([&] { return REPRISE_NEXT(pselect)(count, readers, writers, others, timeout, mask); });
+}
+
+int epoll_wait(int descriptor, epoll_event* events, int count, int timeout) {
+  return restart_wait([&] { return REPRISE_NEXT(epoll_wait)(descriptor, events, count, timeout); });
+}
+
+int epoll_pwait(int descriptor, epoll_event* events, int count, int timeout, const sigset_t* mask) {
+  return restart_wait([&] { return REPRISE_NEXT(epoll_pwait)(descriptor, events, count, timeout, mask); });
+}
+
+int nanosleep(const timespec* duration, timespec* remainder) {
+  return restart_wait([&] { return REPRISE_NEXT(nanosleep)(duration, remainder); });
+}
+
+int usleep(useconds_t microseconds) {
+  return restart_wait([&] { return REPRISE_NEXT(usleep)(microseconds); });
+}
+
+unsigned sleep(unsigned seconds) {
+  timespec duration{seconds, 0};
+  return nanosleep(&duration, &duration) == 0 ? 0 : static_cast<unsigned>(duration.tv_sec);
+}
+
+int pause() {
+  return restart_wait([] { return REPRISE_NEXT(pause)(); });
 }
 }
