@@ -3,16 +3,44 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "reprise/data.hpp"
+#include "reprise/error.hpp"
 #include "reprise/grid.hpp"
 #include "reprise/min_max.hpp"
 
 namespace reprise {
+namespace detail {
+
+/// Whether a sum that T cannot represent is an error. A sum of 64-bit unsigned integers is modular, as checksums need.
+template <class T>
+inline constexpr bool is_sum_checked = std::is_integral_v<T> &&
+                                       (std::is_signed_v<T> || sizeof(T) < sizeof(std::uint64_t));
+
+template <class T>
+[[noreturn, gnu::cold]] void throw_sum_overflow(T element, T operand) {
+  throw Error("a sum reduction overflows: " + std::to_string(element) + " + " + std::to_string(operand) +
+              " is out of range for the " + std::to_string(8 * sizeof(T)) +
+              "-bit integers of its field; use a wider type");
+}
+
+template <class T>
+T add_to_element(T element, T operand) {
+  if constexpr (is_sum_checked<T>) {
+    T total = 0;
+    if (__builtin_add_overflow(element, operand, &total)) throw_sum_overflow(element, operand);
+    return total;
+  } else {
+    return element + operand;
+  }
+}
+
+}  // namespace detail
 
 template <class T>
 struct Read : std::span<const T> {
@@ -46,7 +74,7 @@ class Reduce {
   [[nodiscard]] std::size_t size() const { return buffer_.size(); }
   void accumulate(std::size_t index, T value) const {
     T& element = buffer_[index];
-    if constexpr (Operator == Reduction::sum) element += value;
+    if constexpr (Operator == Reduction::sum) element = detail::add_to_element(element, value);
     if constexpr (Operator == Reduction::min) element = minimum(element, value);
     if constexpr (Operator == Reduction::max) element = maximum(element, value);
   }

@@ -89,11 +89,18 @@ class Validator {
   void validate_tile_view(std::size_t index) const {
     const AccessWord access = launch_.get_access(index);
     const FieldEntry& field = registry_.get_field(access.get_field_key());
-    const TileView& view =
-        registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0))).view;
+    const SubsetEntry& subset =
+        registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0)));
+    const TileView& view = subset.view;
     const TaskType& task = launch_.get_task();
     const bool is_grid_parameter = task.element_types != nullptr && (task.grid_access_mask >> index & 1) != 0;
     if (!view.layout) {
+      if (!subset.region.applies_to_field(subset.indices, field.ghost_layout.get(), field.offsets)) {
+        refuse(
+            "access {} is a box, a tile or the whole of a grid, but field \"{}\" numbers its cells differently; take "
+            "the subset from the partition of that field",
+            index, field.name);
+      }
       if (!is_grid_parameter) return;
       refuse("the parameter of access {} to field \"{}\" needs a padded tile or an interior", index, field.name);
     }

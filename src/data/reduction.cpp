@@ -25,12 +25,16 @@ template <class T>
 T fold_scalar(Reduction reduction, T value, T operand) {
   if (reduction == Reduction::min) return minimum(value, operand);
   if (reduction == Reduction::max) return maximum(value, operand);
-  if constexpr (std::is_integral_v<T>) {
-    using Unsigned = std::make_unsigned_t<T>;
-    return static_cast<T>(static_cast<Unsigned>(value) + static_cast<Unsigned>(operand));
-  } else {
-    return value + operand;
-  }
+  return detail::add_to_element(value, operand);
+}
+
+/// Only the total must be in range, so the order of the operands is irrelevant.
+template <class T>
+bool add_exactly(std::byte* value, std::span<const char* const> operand_arrays, std::size_t offset) {
+  __int128_t total = detail::load_value<T>(value);
+  for (const char* operands : operand_arrays) total += detail::load_value<T>(operands + offset);
+  detail::store_value(value, static_cast<T>(total));
+  return total == static_cast<T>(total);
 }
 
 }  // namespace
@@ -53,16 +57,24 @@ void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> va
   });
 }
 
-void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> values,
+bool fold_arrays(Reduction reduction, ScalarType scalar, std::span<std::byte> values,
                  std::span<const char* const> operand_arrays) {
-  visit_scalar(scalar, [=]<class T>(T) {
+  bool is_in_range = true;
+  visit_scalar(scalar, [=, &is_in_range]<class T>(T) {
     for (std::size_t offset = 0; offset < values.size(); offset += sizeof(T)) {
+      if constexpr (detail::is_sum_checked<T>) {
+        if (reduction == Reduction::sum) {
+          is_in_range &= add_exactly<T>(&values[offset], operand_arrays, offset);
+          continue;
+        }
+      }
       T total = detail::load_value<T>(&values[offset]);
       for (const char* operands : operand_arrays)
         total = fold_scalar(reduction, total, detail::load_value<T>(operands + offset));
       detail::store_value(&values[offset], total);
     }
   });
+  return is_in_range;
 }
 
 }  // namespace reprise

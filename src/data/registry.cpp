@@ -95,10 +95,11 @@ std::size_t Registry::sum_weights(std::span<const std::uint32_t> subset_keys) co
   return weight;
 }
 
-Handle Registry::create_subset(IndexSet indices) {
+Handle Registry::create_subset(IndexSet indices, GridRegion region) {
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(indices.get_runs()));
   const std::size_t weight = get_copy_weight(indices);
-  const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .dependent_weight = weight, .hash = hash});
+  const auto [key, is_new] = subsets_.intern(
+      {.indices = std::move(indices), .dependent_weight = weight, .hash = hash, .region = std::move(region)});
   if (is_new && subsets_.get_pinned_weight() - subsets_[key].get_weight() > max_unpacked_bytes)
     subsets_[key].indices.pack();
   if (is_new) trim_subsets(retained_subset_bytes);

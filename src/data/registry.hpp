@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "data/ghost_layout.hpp"
+#include "data/grid_region.hpp"
 #include "data/index_set.hpp"
 #include "data/intern_table.hpp"
 #include "reprise/detail/issue_state.hpp"
@@ -68,13 +69,15 @@ struct SubsetEntry {
   std::uint64_t hash = 0;
   mutable std::uint32_t tile_hint = 0;  ///< The tile in which the first index was last found.
   TileView view{};
+  GridRegion region{};  ///< Not part of `hash`, which stored runs depend on.
 
   /// Approximates the bytes that the entry and its plans and copies keep allocated.
   [[nodiscard]] std::size_t get_weight() const {
     return 1024 + indices.get_run_count() * sizeof(IndexRange) + dependent_weight;
   }
   bool operator==(const SubsetEntry& other) const {
-    return is_list == other.is_list && indices == other.indices && members == other.members && view == other.view;
+    return is_list == other.is_list && indices == other.indices && members == other.members && view == other.view &&
+           region == other.region;
   }
 };
 
@@ -114,7 +117,7 @@ class Registry {
 
   Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets,
                       std::shared_ptr<const GhostLayout> ghost_layout = nullptr);
-  Handle create_subset(IndexSet indices);
+  Handle create_subset(IndexSet indices, GridRegion region = {});
   Handle create_list(std::vector<std::uint32_t> member_keys);
   /// Equal layouts get one address.
   std::shared_ptr<const GhostLayout> intern_layout(GhostLayout layout);

@@ -81,6 +81,7 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       return;
     }
     case OperationKind::fold: {
+      if (message.size() == sizeof(FloatEnvironment)) break;  // The task was skipped.
       const char* operands = message.data();
       const FloatEnvironmentScope scope(detail::load_value<FloatEnvironment>(operands + plan.slice->byte_count));
       for_each_block(plan.slice->segments, [&](std::span<std::byte> block) {
@@ -100,9 +101,10 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   context.views = {scratch.views.data(), plan.access_count};
   context.result = &scratch.bytes;
   store_atomically(active_task.position, input.position);
-  if (plan.has_output) {
+  const bool is_skipped = skip_task(*plan.task, context);
+  if (!is_skipped && plan.has_output) {
     invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
-  } else {
+  } else if (!is_skipped) {
     invoke_task(*plan.task, context, plan.is_index, options_.is_checked, plan.discards_ghost_cells);
   }
   if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
@@ -110,7 +112,7 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
     const Privilege privilege = plan.access_types[access].privilege;
     if (plan.get_staged_plan(access) == nullptr || privilege == Privilege::read) continue;
     if (is_reduction(privilege)) {
-      send_reduction(input, access, scratch);
+      send_reduction(input, access, is_skipped, scratch);
     } else {
       scatter_segments(plan.get_staged_plan(access)->view_segments, scratch.views[access].data);
     }
@@ -118,13 +120,16 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   if (scratch.staging.size() > max_retained_staging_bytes) scratch.staging = std::vector<std::byte>();
 }
 
-void OperationRunner::send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch) {
+void OperationRunner::send_reduction(const OperationInput& input, std::size_t access, bool is_skipped,
+                                     WorkerScratch& scratch) {
   const AccessPlan& plan = *input.plan->get_staged_plan(access);
   const auto* buffer = static_cast<const char*>(scratch.views[access].data);
   const std::size_t element_size = plan.field->type.size;
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     scratch.bytes.clear();
     for (const IndexRange run : plan.layout->get_regions()[index].ordinals) {
+      // Even a fold of the identity can change a NaN, a zero or a subnormal number.
+      if (is_skipped) break;
       scratch.bytes.append(buffer + run.begin * element_size, run.get_size() * element_size);
     }
     scratch.bytes.append(view_bytes(input.record->float_environment));

@@ -91,7 +91,7 @@ class OperationRunner {
   };
 
   void run_task(const OperationInput& input, WorkerScratch& scratch);
-  void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);
+  void send_reduction(const OperationInput& input, std::size_t access, bool is_skipped, WorkerScratch& scratch);
   /// Delivers `scratch.bytes`.
   void post_result(Result result, WorkerScratch& scratch);
   void deliver_result(const Result& result, std::string& bytes);

@@ -78,6 +78,7 @@ double load_first_scalar(ScalarType scalar, const std::string& value) {
 bool skip_predicated_task(const TaskType& task, const TaskContext& context) {
   const detail::PredicateRecord& predicate = reinterpret_cast<const detail::PredicateRecord*>(context.record)[-1];
   const FutureState& future = get_state(context.record->get_futures().back());
+  future.check_overflow();
   apply_float_environment(context.record->float_environment);  // It decides whether a subnormal value is zero.
   // Unlike <=, std::islessequal raises no floating-point exception for a NaN.
   if (!std::islessequal(std::fabs(load_first_scalar(future.type.stored_scalar, future.value)), predicate.threshold))

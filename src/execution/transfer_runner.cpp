@@ -71,7 +71,8 @@ void TransferRunner::scatter_buffered_messages(const Operation& operation) {
 void TransferRunner::receive_transfer(std::uint64_t index, const TileSlice& slice, Payload payload) {
   Operation& operation = scheduler_.get_operation(index);
   const bool is_fold = operation.plan->kind == OperationKind::fold;
-  if (payload.bytes.size() != slice.byte_count + (is_fold ? sizeof(FloatEnvironment) : 0)) {
+  const bool is_skipped_fold = is_fold && payload.bytes.size() == sizeof(FloatEnvironment);
+  if (!is_skipped_fold && payload.bytes.size() != slice.byte_count + (is_fold ? sizeof(FloatEnvironment) : 0)) {
     throw_divergence(layout_.node_index, payload.source, operation.position);
   }
   if (profiler_ != nullptr) profiler_->record_gate(index);

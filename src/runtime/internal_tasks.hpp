@@ -27,9 +27,9 @@ inline Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) 
   return handle;
 }
 
-inline Subset register_subset(detail::Frontend& frontend, IndexSet indices) {
+inline Subset register_subset(detail::Frontend& frontend, IndexSet indices, GridRegion region = {}) {
   frontend.check_usable();
-  return {finish_subset_creation(frontend, frontend.registry.create_subset(std::move(indices)))};
+  return {finish_subset_creation(frontend, frontend.registry.create_subset(std::move(indices), std::move(region)))};
 }
 
 }  // namespace reprise

@@ -11,6 +11,7 @@
 #include <locale>
 
 #include "data/names.hpp"
+#include "data/reduction.hpp"
 #include "files/server_link.hpp"
 #include "platform/base_directory.hpp"
 #include "runtime/forked_child.hpp"
@@ -185,6 +186,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
     if (!frontend_->is_following()) scope.emplace(frontend_->diagnostics, site);
     backend.wait_for_future(state, site);
   });
+  if (state.has_overflow()) refuse_call("wait", site, state.describe_overflow());
   return state.value;
 }
 
@@ -209,8 +211,14 @@ DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
     value_count += future.point_count;
   }
   if (reduction && value_count == 0) refuse("the list of futures is empty");
-  return frontend_->call_backend(
-      [&](Backend& backend) { return backend.combine_futures(reduction, reduction ? type : ElementType{}, futures); });
+  return frontend_->call_backend([&](Backend& backend) {
+    for (detail::FutureHeader* header : futures) {
+      FutureState& future = get_state(header);
+      if (!future.is_list && can_overflow(future.type.scalar))
+        future.call_when_ready([&future] { future.check_overflow(); });
+    }
+    return backend.combine_futures(reduction, reduction ? type : ElementType{}, futures);
+  });
 }
 
 Future<std::uint64_t> Runtime::request_checkpoint(CallSite /*site*/) {

@@ -1,8 +1,6 @@
 // The calls of Runtime for partitions with ghost cells, and for tasks on their rows.
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "data/names.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/internal_tasks.hpp"
@@ -66,11 +64,19 @@ void Partition::require_ghost_cells() const {
 }
 
 Partition Runtime::create_padded_partition(GhostLayout layout, CallSite site) {
-  std::vector<std::size_t> sizes(layout.get_offsets().size());
-  std::adjacent_difference(layout.get_offsets().begin(), layout.get_offsets().end(), sizes.begin());
-  Partition partition = create_partition(std::span(sizes).subspan(1), site);
   Registry& registry = frontend_->registry;
   const std::shared_ptr<const GhostLayout> shared_layout = registry.intern_layout(std::move(layout));
+  const auto grid = shared_layout->get_axes().empty() ? nullptr : shared_layout;
+  Partition partition;
+  partition.offsets_ = shared_layout->get_offsets();
+  for (std::uint32_t tile = 0; tile + 1 < partition.offsets_.size(); ++tile) {
+    const ViewShape shape = shared_layout->get_shape(tile);
+    partition.tiles_.push_back(
+        register_subset(*frontend_, IndexSet::create_range({partition.offsets_[tile], partition.offsets_[tile + 1]}),
+                        grid ? GridRegion{grid, GridRegion::Kind::tile, shape.begin, shape.end} : GridRegion{}));
+  }
+  partition.list_ = create_subset_list(partition.tiles_, site);
+  partition.whole_ = register_subset(*frontend_, IndexSet::create_range({0, partition.get_element_count()}), {grid});
   for (std::uint32_t tile = 0; tile < partition.get_tile_count(); ++tile) {
     partition.padded_tiles_.push_back({registry.create_tile_view({shared_layout, tile, TileView::Kind::padded})});
     partition.interiors_.push_back({registry.create_tile_view({shared_layout, tile, TileView::Kind::interior})});
@@ -142,7 +148,7 @@ Subset Runtime::create_box(const Partition& grid, const std::vector<std::size_t>
   }
   std::vector<IndexRange> runs;
   layout->append_box(box.begin, box.end, runs);
-  return register_subset(*frontend_, IndexSet(std::move(runs)));
+  return register_subset(*frontend_, IndexSet(std::move(runs)), {layout, GridRegion::Kind::box, box.begin, box.end});
 }
 
 }  // namespace reprise

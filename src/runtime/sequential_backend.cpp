@@ -340,14 +340,17 @@ class SequentialBackend final : public Backend {
     }
     TaskContext context{
         .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};
-    if (const FloatEnvironmentScope scope; launch.has_output()) {
+    bool is_skipped = false;
+    if (const FloatEnvironmentScope scope; skip_task(launch.get_task(), context)) {
+      is_skipped = true;
+    } else if (launch.has_output()) {
       invoke_output_task(launch.get_task(), context, launch.is_index(), stream_.context.outputs.get(),
                          stream_.position + point, stream_.context.options.is_checked);
     } else {
       invoke_task(launch.get_task(), context, launch.is_index(), stream_.context.options.is_checked);
     }
     if (record_->result != nullptr) get_state(record_->result).add_result(stream_.position + point, result_);
-    for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    for (std::size_t index = 0; !is_skipped && index < launch.get_access_count(); ++index) {
       const Privilege privilege = launch.get_access(index).get_privilege();
       Binding& binding = bindings_[index];
       if (privilege == Privilege::read || binding.buffer.empty()) continue;

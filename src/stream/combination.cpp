@@ -48,7 +48,8 @@ std::string fold_sequence(Reduction reduction, ScalarType scalar, std::size_t si
   std::string result(values.front(), size);
   // A minimum or maximum folds the first value into itself, so that a single NaN becomes the canonical one too.
   const std::span operands = values.subspan(reduction == Reduction::sum ? 1 : 0);
-  fold_values(reduction, scalar, std::as_writable_bytes(std::span(result)), operands);
+  if (!fold_arrays(reduction, scalar, std::as_writable_bytes(std::span(result)), operands))
+    return std::string(FutureState::overflow_marker);
   return result;
 }
 

@@ -15,6 +15,11 @@ using EntryHeader = std::array<std::uint64_t, 2>;
 
 }  // namespace
 
+std::string FutureState::describe_overflow() const {
+  return std::string("a sum reduction overflows: the total is out of range for the ") +
+         (type.scalar == ScalarType::int64 ? "64" : "32") + "-bit integers of its futures; return a wider type";
+}
+
 void FutureState::throw_missing() const {
   throw Error(
       "cannot continue the resumed run, because the program has changed: it uses the future of stream position " +
@@ -110,7 +115,9 @@ std::span<const std::byte> TaskContext::get_future_value(std::size_t index) cons
     throw Error("future index " + std::to_string(index) + " is out of range for a launch with " +
                 std::to_string(get_future_count()) + " futures");
   }
-  return std::as_bytes(std::span(get_state(record->get_futures()[index]).value));
+  const FutureState& future = get_state(record->get_futures()[index]);
+  future.check_overflow();
+  return std::as_bytes(std::span(future.value));
 }
 
 void TaskContext::set_result(std::span<const std::byte> bytes) const { result->assign(view_elements(bytes)); }

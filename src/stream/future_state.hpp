@@ -11,6 +11,7 @@
 
 #include "data/object_pool.hpp"
 #include "reprise/data.hpp"
+#include "reprise/error.hpp"
 #include "reprise/future.hpp"
 
 namespace reprise {
@@ -22,6 +23,9 @@ using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<
 /// One node's state of a future. It is freed when neither the program nor the runtime refers to it. Only the issuing
 /// thread changes it; a task reads `value` after it is ready.
 struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState> {
+  /// The value of an integer sum that its type cannot represent. No number that can be reduced has one byte.
+  static constexpr std::string_view overflow_marker = "!";
+
   ElementType type;
 
   bool is_ready = false;     ///< `value` is complete on this node.
@@ -46,6 +50,14 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
     if (is_missing) throw_missing();
   }
   [[noreturn]] void throw_missing() const;
+  [[nodiscard]] bool has_overflow() const {
+    return value.size() == overflow_marker.size() && type.scalar != ScalarType::none;
+  }
+  [[nodiscard]] std::string describe_overflow() const;
+  /// Throws Error if has_overflow().
+  void check_overflow() const {
+    if (has_overflow()) throw Error(describe_overflow());
+  }
   /// Whether a reduction, a gather or a checkpoint takes `value` from the node `node_index`.
   [[nodiscard]] bool is_contributed_by(std::uint32_t node_index) const { return is_list || owner == node_index; }
   void record_use(std::uint64_t consumer_position) {

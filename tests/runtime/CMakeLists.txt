@@ -2,7 +2,7 @@ add_library(runtime_test_harness STATIC harness.cpp memory_checkpoints.cpp scrip
 target_include_directories(runtime_test_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(runtime_test_harness PUBLIC reprise reprise_internal GTest::gmock)
 
-foreach(name semantics min_max ghost_cell declaration random_chain index_set migration misuse predicate history stream_shape tracing divergence random_program resume write_version output messaging boundary checkpoint_delay)
+foreach(name semantics min_max exact_value ghost_cell declaration random_chain index_set migration misuse predicate history stream_shape tracing divergence random_program resume write_version output messaging boundary checkpoint_delay)
   reprise_add_test(runtime_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
 endforeach()
 set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
