@@ -5,16 +5,16 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cmath>
 #include <iterator>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
 #include "checkpoint/format.hpp"
+#include "encoding/scalars.hpp"
 #include "runtime/store_layout.hpp"
 #include "zarr/chunk_reader.hpp"
-#include "zarr/scalars.hpp"
+#include "zarr/store_files.hpp"
 
 namespace reprise {
 namespace storage {
@@ -67,6 +67,9 @@ struct ChunkStamp {
   auto operator<=>(const ChunkStamp&) const = default;
 };
 
+/// The only stamp of an array that node 0 cannot list. That node then reads all chunks, and reports the error.
+constexpr std::uint64_t unlisted_hash = 0;
+
 struct DifferentChunk {};
 
 ChunkStamp read_chunk_stamp(const Path& store, const std::string& name) {
@@ -82,9 +85,12 @@ void list_chunk_stamps(const TaskContext& context) {
   std::vector<std::string> lists;
   for (const std::string& name : std::span(names).subspan(1)) {
     std::vector<ChunkStamp> stamps;
-    std::error_code ignored;
-    for (const Path& path : std::filesystem::recursive_directory_iterator(store / name, ignored))
-      stamps.push_back(read_chunk_stamp(store, path.lexically_relative(store)));
+    try {
+      for (const Path& path : zarr::list_chunk_entries(store / name))
+        stamps.push_back(read_chunk_stamp(store, path.lexically_relative(store)));
+    } catch (const std::exception&) {
+      stamps = {ChunkStamp{unlisted_hash}};
+    }
     std::ranges::sort(stamps);
     lists.emplace_back(view_elements(stamps));
   }
@@ -111,13 +117,19 @@ void load_piece(const TaskContext& context) {
   const Path path = arguments.path;
   const auto stamp_bytes = arguments.view.metadata.extract(stamps_key);
   const auto stamps = detail::decode_result<std::vector<ChunkStamp>>(stamp_bytes ? stamp_bytes.mapped() : "");
-  const auto read_chunk = [&](const std::string& name) {
+  const auto read_chunk = [&](const std::string& name) -> std::optional<std::string> {
+    if (stamps == std::vector{ChunkStamp{unlisted_hash}}) throw DifferentChunk{};
     const ChunkStamp stamp = read_chunk_stamp(path, name);
     const auto expected = std::ranges::lower_bound(stamps, stamp.name_hash, {}, &ChunkStamp::name_hash);
     const bool is_listed = expected != stamps.end() && expected->name_hash == stamp.name_hash;
     if (stamp_bytes && stamp != (is_listed ? *expected : ChunkStamp{stamp.name_hash})) throw DifferentChunk{};
-    Disk& disk = get_system_disk();
-    return stamp.size != 0 || disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
+    try {
+      if (stamp.size == 0 && !zarr::check_existence(path / name)) return std::nullopt;
+      return read_file(get_system_disk(), path / name);
+    } catch (const std::exception& error) {
+      if (stamp_bytes) throw DifferentChunk{};
+      throw Error(fmt::format("the chunk {} cannot be read: {}", name, error.what()));
+    }
   };
   std::uint32_t is_loaded = 0;
   const std::span destination(static_cast<std::byte*>(context.views[0].data),
@@ -147,18 +159,13 @@ std::span<char> get_view_bytes(const TaskContext& context) {
 
 void replace_missing_values(const TaskContext& context) {
   const auto replacement = storage::decode<Replacement>(view_elements(context.get_arguments()));
-  const std::span bytes = get_view_bytes(context);
-  const std::size_t scalar_size = replacement.marker.size();
-  for (std::size_t offset = 0; offset < bytes.size(); offset += scalar_size) {
-    if (std::ranges::count(replacement.missing_values, std::string_view(&bytes[offset], scalar_size)) != 0)
-      replacement.marker.copy(&bytes[offset], scalar_size);
-  }
+  cf::replace_missing_values(get_view_bytes(context), replacement.missing_values, replacement.marker);
 }
 
 /// The arguments are the data type and the marker.
 void replace_nans(const TaskContext& context) {
   const auto arguments = storage::decode<std::vector<std::string>>(view_elements(context.get_arguments()));
-  zarr::replace_nans(arguments.at(0), get_view_bytes(context), arguments.at(1));
+  reprise::replace_nans(arguments.at(0), get_view_bytes(context), arguments.at(1));
 }
 
 constexpr TaskType nan_replacement_task = define_internal_task("replace_nans", replace_nans);
@@ -190,7 +197,7 @@ zarr::Store parse_store_view(const StoreView& view) {
   for (zarr::Array& array : store.arrays) {
     if (array.data_type == "|b1" || array.data_type == "|i1") array.data_type = "|u1";
     array.is_foreign = false;
-    array.missing_values.clear();
+    array.encoding.missing_values.clear();
   }
   return store;
 }
@@ -231,42 +238,12 @@ void check_element_description(const zarr::Array& array, const zarr::Array& expe
   }
 }
 
-/// Returns the number in the attribute `name`, which may be text or a list of one number, or NaN if it has none.
-double get_number_attribute(const Attributes& attributes, const char* name, double default_value) {
-  if (!attributes.contains(name)) return default_value;
-  nlohmann::json value = std::visit([](const auto& content) { return nlohmann::json(content); }, attributes.at(name));
-  if (value.is_string()) value = nlohmann::json::parse(value.get<std::string>(), nullptr, false);
-  const nlohmann::json& number = value.is_array() && value.size() == 1 ? value.front() : value;
-  return number.is_number() ? number.get<double>() : std::nan("");
-}
-
-/// NetCDF files often have single-precision attributes, so numbers with one such rounding match. They must differ by at
-/// most `tolerance`, or be that rounding and its shortest decimal.
-bool is_same_packing_value(double left, double right, double tolerance) {
-  const auto rounded = static_cast<float>(left);
-  if (rounded != static_cast<float>(right)) return false;
-  const double decimal = std::strtod(fmt::format("{}", rounded).c_str(), nullptr);
-  const auto is_rounding = [&](double value) { return value == rounded || value == decimal; };
-  return std::fabs(left - right) <= tolerance || (is_rounding(left) && is_rounding(right));
-}
-
-/// Throws Error unless the stored numbers of `array` stand for the same values with the attributes of `field`.
-void check_packing(const zarr::Array& array, const NamedField& field, bool is_legacy) {
-  const bool is_packed = array.attributes.contains("scale_factor") || array.attributes.contains("add_offset");
-  const double half_step = std::fabs(get_number_attribute(array.attributes, "scale_factor", 1)) / 2;
-  for (const auto& [name, default_value] : {std::pair("scale_factor", 1.0), {"add_offset", 0.0}}) {
-    const double value = get_number_attribute(array.attributes, name, default_value);
-    const double expected = get_number_attribute(field.attributes, name, default_value);
-    const bool is_same = is_legacy || is_same_packing_value(value, expected, half_step);
-    if (!array.attributes.contains(name)) {
-      if (is_same || (!is_packed && !array.is_foreign)) continue;
-      throw Error(fmt::format("\"{}\" has no attribute {}, but the field has {}", field.name, name, expected));
-    }
-    if (field.attributes.contains(name) && (is_same || array.attributes.at(name) == field.attributes.at(name)))
-      continue;
-    throw Error(fmt::format("\"{}\" holds packed values: it has the attribute {} = {}, and the field has not",
-                            field.name, name, value));
-  }
+[[noreturn]] void refuse_unknown_writer(const zarr::Array& array) {
+  throw Error(fmt::format(
+      "the metadata of \"{0}\" has been reformatted, and its fill_value, missing_value or _Unsigned applies only if "
+      "save_fields did not write it; restore the store, or add \"dimension_separator\": \".\" to {0}/.zarray to decode "
+      "it as xarray does",
+      array.name));
 }
 
 struct MatchedArray {
@@ -288,7 +265,8 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   zarr::check_readable(array);
   if (!array.is_foreign && array.data_type == "|u1" && !array.attributes.contains(zarr::element_type_attribute))
     expected = describe_untyped_field(frontend, field);
-  if (array.is_foreign) array.data_type = array.decoded_type;
+  if (array.is_writer_unknown && array.encoding.decoded_type != array.data_type) refuse_unknown_writer(array);
+  if (array.is_foreign) array.data_type = array.encoding.decoded_type;
   check_element_description(array, expected);
   if (!has_compatible_type(array, expected)) {
     throw Error(
@@ -309,7 +287,8 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", field.name,
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
-  check_packing(array, field, is_legacy);
+  if (array.is_foreign || cf::is_packed(array.attributes))
+    cf::check_packing(field.name, array.attributes, field.attributes, !is_legacy);
   std::vector<ElementRange> ranges = field.order;
   std::erase_if(ranges, [](ElementRange range) { return range.begin == range.end; });
   std::ranges::sort(ranges, {}, &ElementRange::begin);
@@ -319,13 +298,15 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
   }
   array.component_count = expected.component_count;
-  array.is_nan_missing &= field.attributes.contains("_FillValue");
-  if (array.missing_values.empty() && !array.is_nan_missing) return {array, {}};
-  Replacement replacement{array.missing_values, zarr::find_missing_marker(expected).value_or("")};
+  array.encoding.is_nan_missing &= field.attributes.contains("_FillValue");
+  if (array.encoding.missing_values.empty() && !array.encoding.is_nan_missing) return {array, {}};
+  Replacement replacement{array.encoding.missing_values, zarr::find_missing_marker(expected).value_or("")};
   std::erase_if(replacement.missing_values,
                 [&](const std::string& value) { return replacement.marker.empty() || value == replacement.marker; });
-  array.is_nan_missing &=
+  array.encoding.is_nan_missing &=
       replacement.marker != zarr::find_missing_marker({.name = array.name, .data_type = array.data_type});
+  if (array.is_writer_unknown && (array.encoding.is_nan_missing || !replacement.missing_values.empty()))
+    refuse_unknown_writer(array);
   return {array, replacement};
 }
 
@@ -339,7 +320,7 @@ class ArrayLoad {
         arguments_(std::move(arguments)),
         replacement_(match.replacement),
         site_(site) {
-    if (match.array.is_nan_missing) nan_arguments_ = {match.array.data_type, replacement_.marker};
+    if (match.array.encoding.is_nan_missing) nan_arguments_ = {match.array.data_type, replacement_.marker};
     arguments_.scalars_per_piece = zarr::choose_piece_size(match.array);
     const ElementOrder order(field);
     const auto add_piece = [&](const std::vector<ElementRange>& elements) {
@@ -439,6 +420,8 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
   std::vector<ArrayLoad> loads;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     StoreView array_view{{*view.metadata.find(fields[index].name + "/.zarray")}, view.modification_time, ""};
+    if (const auto writer = view.metadata.find(fields[index].name + zarr::writer_suffix); writer != view.metadata.end())
+      array_view.metadata.insert(*writer);
     if (!stamps.empty()) array_view.metadata[stamps_key] = std::move(stamps[index]);
     loads.emplace_back(*this, *frontend_, fields[index], arrays[index], LoadArguments{std::string(path), array_view},
                        site);

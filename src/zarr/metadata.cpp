@@ -8,9 +8,9 @@
 #include <set>
 #include <utility>
 
+#include "encoding/scalars.hpp"
 #include "reprise/error.hpp"
-#include "zarr/chunk_keys.hpp"
-#include "zarr/scalars.hpp"
+#include "zarr/store_files.hpp"
 #include "zarr/zarr_format.hpp"
 
 namespace reprise::zarr {
@@ -22,6 +22,13 @@ constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
 constexpr const char* fill_value_attribute = "_FillValue";
 /// After an array's name, the entry of MetadataFiles with the result of find_undeclared_chunk_key().
 constexpr const char* undeclared_key_suffix = "/undeclared-chunk-key";
+/// Likewise, with the reason why the array's files cannot be read.
+constexpr const char* defect_suffix = "/defect";
+constexpr const char* own_writer = "save_fields";
+constexpr const char* other_writer = "other";
+constexpr const char* unknown_writer = "unknown";
+/// A chunk of describe_array() has at least this many scalars, unless it is the whole array.
+constexpr std::size_t min_own_chunk_scalar_count = std::size_t{1} << 15;
 constexpr std::size_t max_name_length = 255;
 constexpr std::size_t max_metadata_bytes = std::size_t{16} << 20;
 constexpr int max_nesting_depth = 64;
@@ -125,36 +132,31 @@ json format_fill_value(const Array& array) {
                           array.name, value.dump(-1, ' ', false, json::error_handler_t::replace), array.data_type));
 }
 
-/// Sets the fill value, the missing values and the decoded type of a foreign `array`.
-void parse_fill_values(Array& array, const json& fill_value, const json& attributes, bool has_all_conventions) {
-  const std::string zero(array.get_scalar_size(), '\0');
-  // zarr omits chunks of zeros from an array without a fill value.
-  array.fill_value = fill_value.is_null() ? zero : encode_scalar(array.data_type, fill_value).value_or("");
-  if (array.fill_value.empty())
-    array.unsupported_feature = fmt::format("the type {} and the fill_value {}", array.data_type, fill_value.dump());
-
+/// Sets the encoding of a foreign `array` as Reprise 0.5.0 did, or 0.4.0 without `has_all_conventions`. A load in their
+/// wait logs must be replayed with the same launches.
+void parse_released_encoding(Array& array, const json& fill_value, const json& attributes, bool has_all_conventions) {
   json markers = attributes.value("missing_value", json());
   if (!markers.is_array()) markers = json::array({markers});
   markers.push_back(attributes.value(fill_value_attribute, json()));
   // Only xarray, which also names the dimensions, encodes NaN as the fill value. Zero is zarr's default.
   const bool is_from_xarray =
       has_all_conventions ? attributes.contains(dimensions_attribute) : !array.dimensions.empty();
-  if (is_from_xarray && array.fill_value != zero) markers.push_back(fill_value);
+  if (is_from_xarray && array.fill_value != std::string(array.get_scalar_size(), '\0')) markers.push_back(fill_value);
   // Classic NetCDF has only signed types and DAP 2 only unsigned bytes. xarray keeps the attribute that corrects them.
   const json is_unsigned = attributes.value("_Unsigned", json());
-  array.decoded_type = array.data_type;
-  if (array.data_type[1] == 'i' && is_unsigned == "true") array.decoded_type[1] = 'u';
-  if (array.data_type[1] == 'u' && is_unsigned == "false" && has_all_conventions) array.decoded_type[1] = 'i';
+  array.encoding.decoded_type = array.data_type;
+  if (array.data_type[1] == 'i' && is_unsigned == "true") array.encoding.decoded_type[1] = 'u';
+  if (array.data_type[1] == 'u' && is_unsigned == "false" && has_all_conventions) array.encoding.decoded_type[1] = 'i';
   for (const json& marker : markers) {
     std::optional<std::string> bytes = encode_scalar(array.data_type, marker);
-    if (!bytes && has_all_conventions) bytes = encode_scalar(array.decoded_type, marker);
+    if (!bytes && has_all_conventions) bytes = encode_scalar(array.encoding.decoded_type, marker);
     const bool is_nan = std::find(marker.begin(), marker.end(), "NaN") != marker.end();
-    if (bytes && !is_nan) array.missing_values.push_back(*bytes);
+    if (bytes && !is_nan) array.encoding.missing_values.push_back(*bytes);
     if (!bytes || !has_all_conventions) continue;
-    array.is_nan_missing |= is_nan;
+    array.encoding.is_nan_missing |= is_nan;
     if (array.data_type[1] != 'f' || marker != 0) continue;
     for (const double signed_zero : {0.0, -0.0})
-      array.missing_values.push_back(encode_scalar(array.data_type, signed_zero).value());
+      array.encoding.missing_values.push_back(encode_scalar(array.data_type, signed_zero).value());
   }
 }
 
@@ -168,7 +170,24 @@ std::size_t parse_lengths(const json& list, std::vector<std::size_t>& lengths) {
   return product;
 }
 
+/// Sets the fill value and the encoding of a foreign `array`.
+void parse_fill_values(Array& array, const MetadataFiles& files, const json& fill_value, json attributes) {
+  // zarr omits chunks of zeros from an array without a fill value.
+  array.fill_value = encode_scalar(array.data_type, fill_value.is_null() ? json(0) : fill_value).value_or("");
+  if (array.fill_value.empty())
+    array.unsupported_feature = fmt::format("the type {} and the fill_value {}", array.data_type, fill_value.dump());
+  if (!files.contains(array.name + writer_suffix))
+    return parse_released_encoding(array, fill_value, attributes, files.contains(all_conventions_key));
+  if (array.fill_value.empty()) return;
+  // xarray opens only arrays that name their dimensions, and then takes the fill_value for the _FillValue.
+  if (!fill_value.is_null() && attributes.contains(dimensions_attribute)) attributes[fill_value_attribute] = fill_value;
+  array.encoding = cf::parse_encoding(array.data_type, attributes);
+  if (array.is_writer_unknown) array.fill_value.clear();
+}
+
 Array parse_array(const MetadataFiles& files, const std::string& name) {
+  if (const auto defect = files.find(name + defect_suffix); defect != files.end())
+    return {.name = name, .unsupported_feature = fmt::format("unusable files ({})", defect->second)};
   const json metadata = parse_object(files, name + "/.zarray");
   const json attributes = parse_object(files, name + "/.zattrs");
   const json& data_type = metadata.at("dtype");
@@ -185,13 +204,20 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
   if (const json& compressor = metadata.at("compressor"); !compressor.is_null()) array.compressor = compressor.at("id");
   array.is_column_major = metadata.at("order") == "F";
   array.separator = metadata.value("dimension_separator", json()) == "/" ? '/' : '.';
-  // zarr and xarray format their documents differently.
-  array.is_foreign = !array.compressor.empty() || files.at(name + "/.zarray") != format_document(metadata);
+  if (const auto writer = files.find(name + writer_suffix); writer != files.end()) {
+    array.is_foreign = writer->second != own_writer;
+    array.is_writer_unknown = writer->second == unknown_writer;
+  } else {
+    array.is_foreign = !array.compressor.empty() || files.at(name + "/.zarray") != format_document(metadata);
+  }
+  if (array.data_type.size() == 3 && array.data_type.ends_with('1')) array.data_type[0] = '|';  // nccopy writes "<i1".
   if (array.data_type == "|i1" && attributes.value("dtype", json()) == "bool") array.data_type = "|b1";  // From xarray.
   if (!is_supported_type(array.data_type)) {
     array.unsupported_feature = "the type " + array.data_type;
   } else if (!metadata.value("filters", json()).empty()) {
     array.unsupported_feature = "filters";
+  } else if (metadata.at("order") != "C" && !array.is_column_major) {
+    array.unsupported_feature = "the order " + metadata.at("order").dump();
   } else if (chunk_scalar_count > max_chunk_bytes / array.get_scalar_size()) {
     array.unsupported_feature = "chunks of more than 2 GiB";
   } else if (const auto key = files.find(name + undeclared_key_suffix); key != files.end()) {
@@ -199,9 +225,61 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
         R"(the chunk {}/{}, but its .zarray has {} dimensions and the dimension_separator "{}": another key layout)",
         name, key->second, array.shape.size(), array.separator);
   } else if (array.is_foreign) {
-    parse_fill_values(array, metadata.at("fill_value"), attributes, files.contains(all_conventions_key));
+    parse_fill_values(array, files, metadata.at("fill_value"), attributes);
   }
   return array;
+}
+
+/// save_fields leaves no mark, and xarray can write the same metadata with another meaning of the fill value. Only in
+/// that case does the layout of the JSON matter, and only if it is exactly that of one of the two.
+const char* identify_writer(const MetadataFiles& files, const std::string& name) {
+  const std::string& text = files.at(name + "/.zarray");
+  const json metadata = parse_object(files, name + "/.zarray");
+  std::vector<std::size_t> lengths;
+  const std::size_t min_scalar_count =
+      std::min(parse_lengths(metadata.at("shape"), lengths), min_own_chunk_scalar_count);
+  if (!metadata.at("compressor").is_null() || metadata.at("order") != "C" || metadata.contains("dimension_separator") ||
+      parse_lengths(metadata.at("chunks"), lengths) < min_scalar_count)
+    return other_writer;
+  if (text == format_document(metadata) && files.at(".zgroup") == format_document({{"zarr_format", 2}}))
+    return own_writer;
+  const json attributes = parse_object(files, name + "/.zattrs");
+  const bool is_other = !attributes.contains(dimensions_attribute) || attributes.contains(fill_value_attribute) ||
+                        parse_object(files, ".zattrs").contains("_NCProperties") || text == metadata.dump(4, ' ', true);
+  return is_other ? other_writer : unknown_writer;
+}
+
+/// Returns false if the file is absent.
+bool read_document(const Path& store, const std::string& name, MetadataFiles& files) {
+  if (!check_existence(store / name)) return false;
+  if (std::filesystem::file_size(store / name) > max_metadata_bytes) throw Error(name + " has more than 16 MiB");
+  files[name] = read_file(get_system_disk(), store / name);
+  return true;
+}
+
+/// The consolidated metadata may be stale, so it serves only as evidence that an attribute file has been lost.
+void read_attributes(const Path& store, const std::string& name, MetadataFiles& files) {
+  MetadataFiles consolidated;
+  if (read_document(store, name, files) || !read_document(store, ".zmetadata", consolidated)) return;
+  if (!parse_object(consolidated, ".zmetadata").value("metadata", json::object()).value(name, json()).empty())
+    throw Error(name + " is missing, although .zmetadata lists attributes in it");
+}
+
+/// Adds nothing if the entry `name` of the store is no array.
+void read_array_metadata(const Path& store, const std::string& name, MetadataFiles& files) {
+  if (check_existence(store / name / "zarr.json"))
+    throw Error(name + "/zarr.json has version 3 of the Zarr format; write the store anew with zarr_format=2");
+  if (!read_document(store, name + "/.zarray", files)) return;
+  read_attributes(store, name + "/.zattrs", files);
+  Array array;
+  try {
+    files[name + writer_suffix] = identify_writer(files, name);
+    array = parse_array(files, name);
+  } catch (const std::exception&) {
+    return;  // parse_metadata() reports it.
+  }
+  if (array.fill_value.empty()) return;  // A missing chunk is an error anyway.
+  if (const auto key = find_undeclared_chunk_key(store / name, array)) files[name + undeclared_key_suffix] = *key;
 }
 
 }  // namespace
@@ -244,34 +322,28 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
 }
 
 MetadataFiles read_metadata(const Path& path) {
-  namespace fs = std::filesystem;
   try {
-    if (!fs::exists(path)) throw Error("it does not exist");
-    if (!fs::exists(path / ".zgroup")) {
-      throw Error(fs::exists(path / "zarr.json") ? "it has version 3 of the Zarr format; write it with zarr_format=2"
-                                                 : "it is no Zarr store: it has no .zgroup");
-    }
+    if (!check_existence(path)) throw Error("it does not exist");
+    if (check_existence(path / "zarr.json") && !is_directory(path / "zarr.json"))
+      throw Error("it has version 3 of the Zarr format; write it with zarr_format=2 to a new directory");
     MetadataFiles files;
-    const auto read_if_present = [&](const Path& name) {
-      if (!fs::is_regular_file(path / name)) return;
-      if (fs::file_size(path / name) > max_metadata_bytes) throw Error(name.string() + " has more than 16 MiB");
-      files[name] = read_file(get_system_disk(), path / name);
-    };
-    read_if_present(".zattrs");
-    for (const auto& entry : fs::directory_iterator(path)) {
-      if (!entry.is_directory()) continue;
-      for (const char* name : {".zarray", ".zattrs"}) read_if_present(entry.path().filename() / name);
-    }
-    MetadataFiles array_files = files;
-    array_files.erase(".zattrs");
-    for (const Array& array : parse_metadata(array_files).arrays) {
-      if (array.fill_value.empty()) continue;  // A missing chunk is an error anyway.
-      if (const auto key = find_undeclared_chunk_key(path / array.name, array))
-        files[array.name + undeclared_key_suffix] = *key;
+    if (!read_document(path, ".zgroup", files)) throw Error("it is no Zarr store: it has no .zgroup");
+    read_attributes(path, ".zattrs", files);
+    for (const auto& entry : std::filesystem::directory_iterator(path)) {
+      const std::string name = entry.path().filename();
+      if (name == ".zmetadata") continue;
+      try {
+        read_array_metadata(path, name, files);
+      } catch (const std::exception& error) {  // The other arrays can still be loaded.
+        files[name + "/.zarray"] = "";
+        files[name + defect_suffix] = error.what();
+      }
     }
     return files;
   } catch (const std::system_error& error) {
     throw Error(error.what());
+  } catch (const json::exception& error) {
+    throw Error(fmt::format(".zmetadata is malformed: {}", error.what()));
   }
 }
 

@@ -7,9 +7,9 @@
 #include <bit>
 #include <numeric>
 
+#include "encoding/scalars.hpp"
 #include "output/local_outputs.hpp"
 #include "reprise/error.hpp"
-#include "zarr/scalars.hpp"
 
 namespace reprise::zarr {
 namespace {
@@ -47,7 +47,7 @@ std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std:
 
 }  // namespace
 
-std::size_t Array::get_scalar_size() const { return zarr::get_scalar_size(data_type); }
+std::size_t Array::get_scalar_size() const { return reprise::get_scalar_size(data_type); }
 std::size_t Array::get_scalar_count() const { return multiply_lengths(shape); }
 std::size_t Array::get_chunk_bytes() const { return multiply_lengths(chunk_shape) * get_scalar_size(); }
 

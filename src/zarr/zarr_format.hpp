@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "encoding/cf_conventions.hpp"
 #include "platform/disk.hpp"
 #include "reprise/field_store.hpp"
 
@@ -25,6 +26,9 @@ inline constexpr const char* member_names_attribute = "reprise_member_names";
 /// The entry of MetadataFiles that selects all conventions of xarray. The wait logs of Reprise 0.4.0 lack it, and
 /// their loads must be replayed with the same launches.
 inline constexpr const char* all_conventions_key = "replaces-nan";
+/// After an array's name, the entry of MetadataFiles that says which program wrote it. The wait logs of Reprise 0.5.0
+/// and earlier lack it.
+inline constexpr const char* writer_suffix = "/writer";
 
 struct Array {
   std::string name;
@@ -38,11 +42,10 @@ struct Array {
 
   // Only arrays that other programs have written differ in these.
   bool is_foreign = false;
-  std::string decoded_type{};  ///< `data_type` with the signedness that the attribute _Unsigned gives.
+  bool is_writer_unknown = false;  ///< The array counts as foreign, but may be a reformatted one of save_fields.
+  cf::Encoding encoding{};
   std::string compressor{};
   std::string fill_value{};  ///< The bytes of each scalar of a missing chunk, or empty if every chunk must exist.
-  std::vector<std::string> missing_values{};  ///< The bytes of the numbers that xarray reads as NaN.
-  bool is_nan_missing = false;                ///< The store encodes missing values as NaN itself.
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};

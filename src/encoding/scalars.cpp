@@ -1,4 +1,4 @@
-#include "zarr/scalars.hpp"
+#include "encoding/scalars.hpp"
 
 #include <algorithm>
 #include <array>
@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-namespace reprise::zarr {
+namespace reprise {
 namespace {
 
 using nlohmann::json;
@@ -118,4 +118,4 @@ void replace_nans(std::string_view data_type, std::span<char> scalars, std::stri
   }
 }
 
-}  // namespace reprise::zarr
+}  // namespace reprise

@@ -9,7 +9,7 @@
 
 #include "reprise/data.hpp"
 
-namespace reprise::zarr {
+namespace reprise {
 
 /// In NumPy's notation, such as "<f8".
 std::string get_data_type(ScalarType scalar);
@@ -24,4 +24,4 @@ nlohmann::json format_scalar(std::string_view data_type, const nlohmann::json& v
 /// Overwrites each NaN in `scalars` with `marker`. `data_type` is a real or complex floating-point type.
 void replace_nans(std::string_view data_type, std::span<char> scalars, std::string_view marker);
 
-}  // namespace reprise::zarr
+}  // namespace reprise

@@ -1,0 +1,32 @@
+// The attributes of the CF conventions that change the meaning of stored numbers, as xarray decodes them. They apply
+// to any file format. Failures are thrown as reprise::Error.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "reprise/field_store.hpp"
+
+namespace reprise::cf {
+
+struct Encoding {
+  std::string decoded_type{};  ///< The stored type with the signedness that the attribute _Unsigned gives.
+  std::vector<std::string> missing_values{};  ///< The bytes of the numbers that xarray reads as NaN.
+  bool is_nan_missing = false;                ///< The variable encodes missing values as NaN itself.
+};
+
+/// Interprets _Unsigned, _FillValue and missing_value for a variable of the supported `data_type`.
+Encoding parse_encoding(const std::string& data_type, const nlohmann::json& attributes);
+/// Overwrites each of the `missing_values` in `scalars` with `marker`.
+void replace_missing_values(std::span<char> scalars, std::span<const std::string> missing_values,
+                            std::string_view marker);
+
+[[nodiscard]] bool is_packed(const Attributes& attributes);
+/// Throws unless the numbers of the variable `name` unpack to the same values with `stored` and `declared`. Without
+/// `should_compare_values`, it only requires that `declared` has each packing attribute of `stored`.
+void check_packing(std::string_view name, const Attributes& stored, const Attributes& declared,
+                   bool should_compare_values);
+
+}  // namespace reprise::cf

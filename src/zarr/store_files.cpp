@@ -1,0 +1,56 @@
+#include "zarr/store_files.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "reprise/error.hpp"
+
+namespace reprise::zarr {
+
+namespace fs = std::filesystem;
+
+bool check_existence(const Path& path) {
+  for (Path ancestor = path; !ancestor.empty(); ancestor = ancestor.parent_path()) {
+    if (fs::exists(ancestor)) return ancestor == path;
+    if (fs::is_symlink(ancestor))
+      throw Error(fmt::format("{} is a link to {}, which does not exist", ancestor.string(),
+                              fs::read_symlink(ancestor).string()));
+  }
+  return false;
+}
+
+std::vector<fs::directory_entry> list_chunk_entries(const Path& directory) {
+  std::vector<fs::directory_entry> entries;
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (name != "c" && !name.starts_with("c.") && name.find_first_of("0123456789") != 0) continue;
+    if (entry.is_symlink() && !check_existence(entry.path())) continue;
+    entries.push_back(entry);
+    if (entry.is_directory()) std::ranges::move(list_chunk_entries(entry.path()), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+std::optional<std::string> find_undeclared_chunk_key(const Path& directory, const Array& array) {
+  const std::string index = "(0|[1-9][0-9]*)";
+  const std::regex declared_key(index + "([" + array.separator + "]" + index + "){" +
+                                std::to_string(std::max<std::size_t>(array.shape.size(), 1) - 1) + "}");
+  // Version 3 of the format has the prefix "c", and some stores append the compressor's extension.
+  const std::regex any_key("(c[./])?[0-9]+([./_-][0-9]+)*([.](gz|zst|bz2|xz|lz4|blosc))?");
+  std::optional<std::string> undeclared_key;
+  std::size_t declared_count = 0;
+  for (const auto& entry : list_chunk_entries(directory)) {
+    if (entry.is_directory()) continue;
+    const std::string key = entry.path().lexically_relative(directory);
+    if (std::regex_match(key, declared_key)) {
+      ++declared_count;
+    } else if (std::regex_match(key, any_key) && (!undeclared_key || key < *undeclared_key)) {
+      undeclared_key = key;
+    }
+  }
+  return declared_count < array.get_chunk_count() ? undeclared_key : std::nullopt;
+}
+
+}  // namespace reprise::zarr

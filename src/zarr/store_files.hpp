@@ -1,0 +1,17 @@
+// The files of a store. Only a file that certainly does not exist counts as absent: a link without a target, or an
+// entry that cannot be read, is thrown as reprise::Error or std::system_error.
+#pragma once
+
+#include "zarr/zarr_format.hpp"
+
+namespace reprise::zarr {
+
+/// Returns false if `path` is absent.
+bool check_existence(const Path& path);
+/// Returns the files and directories in an array's `directory` that may hold chunks. It follows links.
+std::vector<std::filesystem::directory_entry> list_chunk_entries(const Path& directory);
+/// Returns an entry of the array's `directory` that looks like a chunk key of another layout. Returns nothing if there
+/// is none, or if every chunk exists under its declared key.
+std::optional<std::string> find_undeclared_chunk_key(const Path& directory, const Array& array);
+
+}  // namespace reprise::zarr
