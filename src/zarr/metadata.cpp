@@ -257,11 +257,14 @@ bool read_document(const Path& store, const std::string& name, MetadataFiles& fi
   return true;
 }
 
-/// The consolidated metadata may be stale, so it serves only as evidence that an attribute file has been lost.
-void read_attributes(const Path& store, const std::string& name, MetadataFiles& files) {
+/// Reads the attributes beside the document `owner`. The consolidated metadata may be stale, so it serves only as
+/// evidence that their file has been lost, and only if it has the present version of `owner`.
+void read_attributes(const Path& store, const std::string& owner, MetadataFiles& files) {
+  const std::string name = Path(owner).replace_filename(".zattrs");
   MetadataFiles consolidated;
   if (read_document(store, name, files) || !read_document(store, ".zmetadata", consolidated)) return;
-  if (!parse_object(consolidated, ".zmetadata").value("metadata", json::object()).value(name, json()).empty())
+  const json documents = parse_object(consolidated, ".zmetadata").value("metadata", json::object());
+  if (!documents.value(name, json()).empty() && documents.value(owner, json()) == parse_object(files, owner))
     throw Error(name + " is missing, although .zmetadata lists attributes in it");
 }
 
@@ -270,7 +273,7 @@ void read_array_metadata(const Path& store, const std::string& name, MetadataFil
   if (check_existence(store / name / "zarr.json"))
     throw Error(name + "/zarr.json has version 3 of the Zarr format; write the store anew with zarr_format=2");
   if (!read_document(store, name + "/.zarray", files)) return;
-  read_attributes(store, name + "/.zattrs", files);
+  read_attributes(store, name + "/.zarray", files);
   Array array;
   try {
     files[name + writer_suffix] = identify_writer(files, name);
@@ -328,7 +331,7 @@ MetadataFiles read_metadata(const Path& path) {
       throw Error("it has version 3 of the Zarr format; write it with zarr_format=2 to a new directory");
     MetadataFiles files;
     if (!read_document(path, ".zgroup", files)) throw Error("it is no Zarr store: it has no .zgroup");
-    read_attributes(path, ".zattrs", files);
+    read_attributes(path, ".zgroup", files);
     for (const auto& entry : std::filesystem::directory_iterator(path)) {
       const std::string name = entry.path().filename();
       if (name == ".zmetadata") continue;

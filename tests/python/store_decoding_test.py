@@ -105,12 +105,12 @@ class StoreDecodingTest(unittest.TestCase):
 
     def test_a_reformatted_store_of_save_fields_is_exact_or_refused(self):
         field = self.runtime.create_field("saved", self.runtime.create_partition(4, 2))
-        self.runtime.save_fields(self.path, {"level": reprise.StoredField(field, attributes={"_FillValue": 0.0}),
+        self.runtime.save_fields(self.path, {"level": reprise.StoredField(field, attributes={"_FillValue": 5.0}),
                                              "plain": field})
         self.assertEqual(self.load_array().tolist(), [0] * 4)
         self.reformat_documents(".z*")
         self.assertEqual(self.load_array(name="plain").tolist(), [0] * 4)
-        self.assertEqual(self.load_array(_FillValue=0.0)[0], 0)
+        self.assertEqual(self.load_array(_FillValue=5.0)[0], 0)
         self.assert_refused("reformatted")
 
     def test_stale_consolidated_metadata_is_ignored(self):

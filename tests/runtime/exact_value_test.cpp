@@ -28,7 +28,7 @@ void add_value(Sum<T> totals, T value) {
 void add_twice(Sum<int> totals, int value) {
   for (int repeat = 0; repeat < 2; ++repeat) totals.accumulate(0, value);
 }
-std::vector<int> return_pair(int value) { return {1, value}; }
+std::array<int, 2> return_pair(int value) { return {1, value}; }
 template <class View>
 void accumulate_one(View values) {
   values.accumulate(0, 1);
