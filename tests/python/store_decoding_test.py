@@ -66,7 +66,11 @@ class StoreDecodingTest(unittest.TestCase):
             with self.subTest(dtype=dtype, fill_value=fill_value, **attributes), warnings.catch_warnings():
                 warnings.simplefilter("ignore")
                 self.write_array(values, fill_value, **attributes)
-                expected = xarray.open_zarr(self.path, chunks=None, consolidated=False)["level"].values
+                try:
+                    expected = xarray.open_zarr(self.path, chunks=None, consolidated=False)["level"].values
+                except OverflowError:  # Current xarray cannot make a large unsigned _FillValue signed.
+                    self.assertEqual(attributes["_Unsigned"], "false")
+                    continue
                 packing = {name: attributes[name] for name in ("scale_factor", "add_offset") if name in attributes}
                 if not is_float and "_Unsigned" in attributes:
                     dtype = np.dtype(f"{'u' if attributes['_Unsigned'] == 'true' else 'i'}{dtype.itemsize}")
