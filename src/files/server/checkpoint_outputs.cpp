@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/file_backups.hpp"
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 
@@ -20,6 +21,8 @@ constexpr const char* ahead_flag_name = "was-ahead";
 constexpr const char* program_flag_name = "changed-by-program";
 /// In an entry. The real file may never have been that version, so its absence is no removal by the user.
 constexpr const char* overtaken_flag_name = "was-overtaken";
+/// In an entry without content. The path had no file, as after launches whose tasks were all skipped.
+constexpr const char* absent_flag_name = "was-absent";
 /// These are beside the checkpoints' directories. This is a symbolic link to a time in nanoseconds.
 constexpr const char* first_publication_name = "first-publication";
 /// See get_creation_link().
@@ -234,14 +237,21 @@ bool CheckpointOutputs::is_published_by_run(const std::string& path) {
 
 void CheckpointOutputs::keep_output(const std::string& path, const std::string& replacement,
                                     const std::function<bool(CheckpointKey)>& is_concerned) try {
-  if (!is_published_by_run(path)) return;
+  const bool is_output = is_published_by_run(path);
+  const auto usage = view_.usages.find(path);
+  // After skipped launches, a checkpoint has the original or no file. Under `local`, another machine may have one.
+  if (!is_output &&
+      (usage == view_.usages.end() || !usage->second.has_predicated_output || view_.options.are_outputs_local))
+    return;
   std::vector<CheckpointKey> checkpoints = list_checkpoints();
   std::erase_if(checkpoints, [&](CheckpointKey checkpoint) {
-    return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) || is_created_after(checkpoint, path);
+    return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) ||
+           (is_output ? is_created_after(checkpoint, path) : checkpoint.position < usage->second.first_output_version);
   });
-  if (checkpoints.empty() || have_equal_trees(path, replacement)) return;
+  const bool is_absent = !read_attributes(path).exists();
+  if (checkpoints.empty() || (!is_absent && have_equal_trees(path, replacement))) return;
   view_.journal.write_note(usage_note_name, 1);
-  const bool has_space = has_space_to_keep(path);
+  const bool has_space = !is_absent && has_space_to_keep(path);
   Path source = path;
   for (const CheckpointKey checkpoint : checkpoints) {
     const Path new_entry = view_.journal.get_output_directory() / fmt::format("new-{}", view_.role.epoch);
@@ -251,6 +261,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
     const bool is_needed = checkpoints_ahead_.contains(checkpoint);
     const bool is_kept = (has_space || is_needed) && duplicate_tree(source, new_entry / content_name, is_needed);
     if (is_needed) create_directory(new_entry / ahead_flag_name);
+    if (is_absent) create_directory(new_entry / absent_flag_name);
     rename(new_entry, get_entry(checkpoint, path));
     if (is_kept) source = get_entry(checkpoint, path) / content_name;
   }
@@ -414,7 +425,7 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
                             (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
-      if (exists(entry / ahead_flag_name) && exists(entry / content_name))
+      if (exists(entry / ahead_flag_name) && (exists(entry / content_name) || exists(entry / absent_flag_name)))
         outputs.back().location = entry / content_name;
     }
   }
@@ -446,14 +457,19 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   if (!view_.role.has_rank_zero) return false;  // The epoch of the request has ended.
   examine_checkpoints();
   const Path content = get_entry(get_start(), path) / content_name;
-  if (!exists(content)) {
+  const bool was_absent = exists(content.parent_path() / absent_flag_name);
+  if (!exists(content) && !was_absent) {
     lost_paths_.insert(path);
     return false;
   }
   try {
-    if (!have_equal_trees(content, path)) {
+    const bool is_outdated = !have_equal_trees(content, path);
+    if (is_outdated) keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
+    if (is_outdated && was_absent) {
+      back_up_file(view_, path);
+      real_files_.remove_file(path);
+    } else if (is_outdated) {
       const Path location = real_files_.allocate_location(path);
-      keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);

@@ -62,21 +62,22 @@ std::string TaskOutputs::resolve_program_links(const std::string& path, std::uin
 
 std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
                                         bool is_predicated, const Access& access) {
-  OutputDeclaration output{path,          point_count,  access.caller.position, is_store, false, access.caller.position,
-                           is_predicated, is_predicated};
+  OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
+                           is_predicated};
   const std::string first_path = format_point_path(path, point_count, 0);
   // A refused launch has had the same positions.
   point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
   check_enclosing_stores(output);
   fetch_enclosing_stores(first_path);
-  bool is_visible = false;
+  bool is_visible = is_predicated;  // See CheckpointOutputs::keep_output().
   if (view_.role.is_writer()) {
     try {
       if (view_.journal.get_writer_epoch() < view_.role.epoch) editor_.get_real_files().check_epoch();
     } catch (const Error&) {  // A full disk matters only once a version must be kept.
     }
-    is_visible = read_attributes(first_path).exists();
-    output.is_new_path = !is_visible && point_count == 0;
+    const bool has_file = read_attributes(first_path).exists();
+    is_visible |= has_file;
+    output.is_new_path = !has_file && point_count == 0;
   }
   is_visible |= view_.role.are_outputs_synchronous && view_.role.is_executing;
   if (view_.role.is_executing && !view_.usages.empty()) {
@@ -97,7 +98,6 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
       declared_outputs_.back().point_count == point_count) {
     declared_outputs_.back().position = output.position;
     declared_outputs_.back().is_new_path = false;
-    declared_outputs_.back().is_predicated = is_predicated;
   } else if (!is_visible) {
     declared_outputs_.push_back(output);
   } else {
@@ -316,7 +316,6 @@ void TaskOutputs::add_parent_directories(const std::string& path, const OutputDe
 
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
-  const bool is_read_if_skipped = output.is_predicated && view_.role.are_outputs_synchronous;  // By tasks.
   bool is_observed = false;
   for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
     std::vector<FileState> links;
@@ -328,7 +327,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
         !file.is_directory() &&
         (file.is_kept || (file.source != FileSource::output &&
-                          (is_read_if_skipped || !view_.created_outputs.is_of_other_branch(file.path) ||
+                          (output.is_predicated || !view_.created_outputs.is_of_other_branch(file.path) ||
                            has_later_program_mode(view_, file.path))))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
     }
@@ -368,7 +367,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (auto& attributes = view_.usages[file.path].original_attributes; is_original && !file.exists() && !attributes)
       attributes = FileAttributes{};
     const std::uint64_t first_version = view_.usages[file.path].first_output_version;
-    const bool has_predicated_output = view_.usages[file.path].has_predicated_output || output.is_first_predicated;
+    const bool has_predicated_output = view_.usages[file.path].has_predicated_output || output.is_predicated;
     // The program may have used the original before an earlier launch, or moved it with its directory.
     const bool needs_original = is_used || is_noticeable || !is_original;
     view_.usages[file.path] = {needs_original ? view_.usages[file.path].original_attributes : std::nullopt, {}};

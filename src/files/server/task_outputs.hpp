@@ -48,7 +48,6 @@ class TaskOutputs {
     bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
     bool is_predicated;
-    bool is_first_predicated;
   };
   struct LaunchTime {
     std::uint64_t position;
