@@ -137,9 +137,9 @@ void check_output_directories(const RunOptions& options, const std::vector<NodeI
   }
   if (!path) return;
   throw std::invalid_argument(
-      fmt::format("cannot resume: the checkpoint includes the output {}, but its directory is a copy from before that "
-                  "was written, as in a backup of a running case. Restore the later outputs, pass --resume-from with "
-                  "an earlier checkpoint, or pass --accept-changed-program to continue without them",
+      fmt::format("cannot resume: the checkpoint includes the output {}, but its directory is a copy that lacks this "
+                  "version, as in a backup of a running case. Restore the output, pass --resume-from with an earlier "
+                  "checkpoint, or pass --accept-changed-program to continue without it",
                   *path));
 }
 

@@ -297,8 +297,9 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   });
   view_.created_outputs.add_output(path, staging_path, position + 1);
   published_outputs_.add_output(path, publication);
-  if (!publication.is_delivered && !view_.options.are_outputs_local)
-    publication_log_.add_output(path, staging_path, {position, view_.role.epoch});
+  if (view_.options.are_outputs_local) return;
+  publication_log_.add_output(path, staging_path, {position, view_.role.epoch},
+                              publication.is_delivered ? std::nullopt : std::optional(publication.hash));
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -325,10 +326,9 @@ void CheckpointOutputs::mark_program_change(std::string path) {
   while (!path.empty() && !view_.changes.contains(path)) path = get_parent_path(path);
   if (path.empty()) return;
   const FileView::Change& change = view_.changes.at(path);
-  if (change.source != FileSource::output || change.first_path != path ||
-      change.version > std::max(view_.role.start_position, begun_position_)) {
-    return;
-  }
+  if (change.source != FileSource::output || change.first_path != path) return;
+  publication_log_.end_output(path);
+  if (change.version > std::max(view_.role.start_position, begun_position_)) return;
   for (const CheckpointKey checkpoint : list_checkpoints()) {
     if (checkpoint.position >= change.version && !checkpoints_ahead_.contains(checkpoint) &&
         !exists(get_entry(checkpoint, path)))
@@ -465,6 +465,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   try {
     const bool is_outdated = !have_equal_trees(content, path);
     if (is_outdated) keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
+    if (is_outdated) publication_log_.end_output(path);
     if (is_outdated && was_absent) {
       back_up_file(view_, path);
       real_files_.remove_file(path);

@@ -7,13 +7,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "files/output_hash.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
 namespace {
 
-/// In the journal's directory. Each record is a Header and its path.
-constexpr const char* log_name = "publications";
+/// In the journal's directory. Each record is a Header and its path. Version 0.5.0 had another name and Header.
+constexpr const char* log_name = "publication-log";
 /// The log is compacted when it exceeds twice its previous compacted size by this many bytes.
 constexpr std::uint64_t max_excess_bytes = 16384;
 /// Some archives keep 10 ms, and the clocks of two servers of a file system may differ.
@@ -22,7 +23,8 @@ constexpr std::int64_t fine_time_error = nanoseconds_per_second / 50;
 struct Header {
   CheckpointKey task;
   std::int64_t time = 0;               ///< By the clock of the file system, and before the path has got this version.
-  std::int64_t modification_time = 0;  ///< Of the version. It is 0 for a directory above an output.
+  std::int64_t modification_time = 0;  ///< Of the version. It is 0 for a directory above an output, and for an end.
+  std::uint64_t hash = 0;              ///< From hash_output().
   std::uint64_t path_size = 0;
 };
 
@@ -95,29 +97,57 @@ std::optional<std::int64_t> read_birth_time(const std::string& path) {
   return status.stx_btime.tv_sec * nanoseconds_per_second + status.stx_btime.tv_nsec;
 }
 
-/// What the entries of a directory tell about its modification time.
+/// What the entries of a directory tell about its origin.
 struct DirectoryEvidence {
   std::optional<std::int64_t> time;
   std::optional<std::string> omitted_path;
   bool has_earlier_entry = false;  ///< Otherwise it may be an unrelated directory with the same path.
   bool has_later_entry = false;    ///< Then a program such as `cp -a` has set the time.
+  bool has_output = false;
+  bool has_recorded_time = false;      ///< Of some output. A copy by `cp -r` has none.
+  std::vector<Record> final_versions;  ///< Those of the checkpoint that nothing has replaced or removed since.
+
+  void add_path(const std::string& path, std::span<const Record> records, CheckpointKey checkpoint) {
+    const bool is_present = read_attributes(path).exists();
+    const Record* version = find_version(records, checkpoint);
+    if (const Record& last = records.back(); last.header.modification_time != 0) {
+      has_output |= is_present;
+      has_recorded_time |=
+          is_present && read_modification_time(path) <= last.header.modification_time + fine_time_error;
+      if (version == &last) final_versions.push_back(last);
+    }
+    if (!time) return;
+    (is_earlier(*time, records[0].header.time) ? has_later_entry : has_earlier_entry) |= is_present;
+    if (version != nullptr && !omitted_path && is_earlier(*time, version->header.time) &&
+        (!is_present || is_earlier(read_modification_time(path), version->header.modification_time)))
+      omitted_path = version->path;
+  }
 };
 
 }  // namespace
 
-void PublicationLog::add_output(const std::string& path, const std::string& staging_path, CheckpointKey task) {
-  std::string bytes = encode_record({{task, read_change_time(staging_path), read_modification_time(staging_path)},
-                                     shorten_path(path, working_directory_)});
+void PublicationLog::add_output(const std::string& path, const std::string& staging_path, CheckpointKey task,
+                                std::optional<std::uint64_t> hash) {
+  const Header header{task, hash ? read_change_time(staging_path) : 0, read_modification_time(staging_path),
+                      hash.value_or(0)};
+  std::string bytes = encode_record({header, shorten_path(path, working_directory_)});
   for (std::string directory = get_parent_path(path);
        !directory.empty() && !is_within(previous_path_, directory) && !is_within(working_directory_, directory);
        directory = get_parent_path(directory)) {
     // A restored directory is younger than the modification time of its parent.
     const std::optional<std::int64_t> time = read_birth_time(directory);
-    if (time && *time <= read_directory_time(get_parent_path(directory)))
+    if (hash && time && *time <= read_directory_time(get_parent_path(directory)))
       bytes += encode_record({{task, *time}, shorten_path(directory, working_directory_)});
   }
   previous_path_ = path;
+  ended_path_.clear();
   append_records(bytes);
+}
+
+void PublicationLog::end_output(const std::string& path) {
+  // Each member of a store ends it.
+  if (std::exchange(ended_path_, path) != path)
+    append_records(encode_record({{{max_position}}, shorten_path(path, working_directory_)}));
 }
 
 void PublicationLog::append_records(const std::string& bytes) {
@@ -141,24 +171,28 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
   const Path log_path = journal.find_output_directory().parent_path() / log_name;
   if (!exists(log_path)) return std::nullopt;
   std::map<std::string, DirectoryEvidence> directories;
-  for_each_path(read_file(get_system_disk(), log_path), [&](std::span<const Record> records) {
+  DirectoryEvidence whole_case;
+  const std::string bytes = read_file(get_system_disk(), log_path);
+  for_each_path(bytes, [&](std::span<const Record> records) {
     const std::string path = expand_path(std::string(records[0].path), working_directory);
     const auto [entry, is_new] = directories.try_emplace(get_parent_path(path));
-    DirectoryEvidence& directory = entry->second;
-    if (is_new) directory.time = read_directory_time(entry->first);
-    if (!directory.time) return;
-    bool& has_entry =
-        is_earlier(*directory.time, records[0].header.time) ? directory.has_later_entry : directory.has_earlier_entry;
-    has_entry = has_entry || read_attributes(path).exists();
-    const Record* version = find_version(records, checkpoint);
-    if (version != nullptr && !directory.omitted_path && is_earlier(*directory.time, version->header.time) &&
-        (!read_attributes(path).exists() ||
-         is_earlier(read_modification_time(path), version->header.modification_time)))
-      directory.omitted_path = version->path;
+    if (is_new) entry->second.time = read_directory_time(entry->first);
+    entry->second.add_path(path, records, checkpoint);
+    if (!is_within(path, working_directory)) return;
+    whole_case.has_output |= entry->second.has_output;
+    whole_case.has_recorded_time |= entry->second.has_recorded_time;
   });
   for (const auto& [path, directory] : directories) {
-    if (directory.omitted_path && directory.has_earlier_entry && !directory.has_later_entry)
+    if (directory.omitted_path && (directory.has_earlier_entry || whole_case.has_output) && !directory.has_later_entry)
       return directory.omitted_path;
+    const DirectoryEvidence& evidence = directory.has_output ? directory : whole_case;
+    if (!evidence.has_output || evidence.has_recorded_time) continue;
+    for (const Record& version : directory.final_versions) {
+      const std::string output_path = expand_path(std::string(version.path), working_directory);
+      if (!read_attributes(output_path).exists() ||
+          (version.header.hash != 0 && hash_output(output_path) != version.header.hash))
+        return std::string(version.path);
+    }
   }
   return std::nullopt;
 }

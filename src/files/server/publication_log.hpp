@@ -1,5 +1,6 @@
 // Tells a directory that a backup has copied too early from one whose outputs the user has removed: a removal sets the
-// modification time of the directory, so only such a copy is older than an output that it lacks.
+// modification time of the directory, so only such a copy is older than an output that it lacks. A copy without times
+// does not show that, so it must have every output with its content.
 #pragma once
 
 #include <functional>
@@ -21,7 +22,11 @@ class PublicationLog {
         list_checkpoints_(std::move(list_checkpoints)) {}
 
   /// The output at `staging_path`, of the task at `task.position`, is about to get `path`. Throws std::system_error.
-  void add_output(const std::string& path, const std::string& staging_path, CheckpointKey task);
+  /// A delivery from copies has no `hash`: a checkpoint may precede it, and a resume restores a file that differs.
+  void add_output(const std::string& path, const std::string& staging_path, CheckpointKey task,
+                  std::optional<std::uint64_t> hash);
+  /// The run is about to remove or change the output `path`. Throws std::system_error.
+  void end_output(const std::string& path);
 
  private:
   void append_records(const std::string& bytes);
@@ -30,13 +35,14 @@ class PublicationLog {
   const std::string working_directory_;
   const ListCheckpoints list_checkpoints_;
   std::string previous_path_;  ///< The directories above it have records.
+  std::string ended_path_;     ///< Of the last record, if that is from end_output().
   /// Of the file. Another size shows that a write was torn, or that another process has had rank 0.
   std::uint64_t expected_size_ = 0;
   std::uint64_t compacted_size_ = 0;
 };
 
 /// Returns an output of `checkpoint`, or a directory with one, that is missing or has an earlier version because the
-/// directory above it is a copy from before its publication.
+/// directory above it is a copy from before its publication, or one without times.
 std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
                                                CheckpointKey checkpoint);
 

@@ -254,16 +254,24 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
     for (const auto& [member_path, versions] : get_descendants(journal.get_versions(), resolved_path))
       journal.clear_temporary_flag(member_path);
   }
-  if (is_writer && journal.get_writer_position() < editor_.get_end_position()) {
+  // The writer claims the journal at the epoch's start position, and only then installs its fast-forward's changes.
+  const auto follow_installation = [this](std::uint64_t position) {
+    return position != 0 ? std::max(position, view_.role.start_position + 1) : 0;
+  };
+  end_position = follow_installation(end_position);
+  if (const std::uint64_t position = follow_installation(editor_.get_end_position());
+      is_writer && journal.get_writer_position() < position) {
     editor_.get_real_files().check_epoch();
-    journal.set_writer_position(editor_.get_end_position());
+    journal.set_writer_position(position);
   }
   const auto is_ready = [&] { return !is_obstructed && journal.get_writer_position() >= end_position; };
   if (is_writer || (is_ready() && (end_position == 0 || journal.get_writer_epoch() >= view_.role.epoch))) return;
   journal.read_new_entries(path);
   const bool has_writer = journal.get_writer_epoch() >= view_.role.epoch;
-  is_journal_private_ =
-      !has_writer && (is_journal_private_ || access.waited_milliseconds >= claim_timeout_milliseconds);
+  // The nodes of one machine share the journal, however late its writer is.
+  const std::uint64_t timeout =
+      view_.options.writer_notes != nullptr ? claim_timeout_milliseconds : progress_timeout_milliseconds;
+  is_journal_private_ = !has_writer && (is_journal_private_ || access.waited_milliseconds >= timeout);
   if (has_writer ? !is_ready() && access.waited_milliseconds < progress_timeout_milliseconds : !is_journal_private_)
     throw RetryRequest{};
 }
