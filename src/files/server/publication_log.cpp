@@ -24,7 +24,7 @@ struct Header {
   CheckpointKey task;
   std::int64_t time = 0;               ///< By the clock of the file system, and before the path has got this version.
   std::int64_t modification_time = 0;  ///< Of the version. It is 0 for a directory above an output, and for an end.
-  std::uint64_t hash = 0;              ///< From hash_output().
+  std::uint64_t hash = 0;              ///< From hash_output(), or 0 for a delivery.
   std::uint64_t path_size = 0;
 };
 
@@ -119,7 +119,8 @@ struct DirectoryEvidence {
     if (!time) return;
     (is_earlier(*time, records[0].header.time) ? has_later_entry : has_earlier_entry) |= is_present;
     if (version != nullptr && !omitted_path && is_earlier(*time, version->header.time) &&
-        (!is_present || is_earlier(read_modification_time(path), version->header.modification_time)))
+        (!is_present ||
+         (version->header.hash != 0 && is_earlier(read_modification_time(path), version->header.modification_time))))
       omitted_path = version->path;
   }
 };
@@ -128,15 +129,18 @@ struct DirectoryEvidence {
 
 void PublicationLog::add_output(const std::string& path, const std::string& staging_path, CheckpointKey task,
                                 std::optional<std::uint64_t> hash) {
-  const Header header{task, hash ? read_change_time(staging_path) : 0, read_modification_time(staging_path),
-                      hash.value_or(0)};
+  // A delivery may be interrupted after its checkpoint, when only its hidden directory has changed that of `path`.
+  const std::int64_t time_before_rename =
+      hash ? read_change_time(staging_path)
+           : read_birth_time(get_parent_path(get_parent_path(staging_path))).value_or(0);
+  const Header header{task, time_before_rename, read_modification_time(staging_path), hash.value_or(0)};
   std::string bytes = encode_record({header, shorten_path(path, working_directory_)});
   for (std::string directory = get_parent_path(path);
        !directory.empty() && !is_within(previous_path_, directory) && !is_within(working_directory_, directory);
        directory = get_parent_path(directory)) {
     // A restored directory is younger than the modification time of its parent.
     const std::optional<std::int64_t> time = read_birth_time(directory);
-    if (hash && time && *time <= read_directory_time(get_parent_path(directory)))
+    if (time && *time <= read_directory_time(get_parent_path(directory)))
       bytes += encode_record({{task, *time}, shorten_path(directory, working_directory_)});
   }
   previous_path_ = path;
