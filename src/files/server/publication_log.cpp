@@ -187,9 +187,11 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
     whole_case.has_recorded_time |= entry->second.has_recorded_time;
   });
   for (const auto& [path, directory] : directories) {
-    if (directory.omitted_path && (directory.has_earlier_entry || whole_case.has_output) && !directory.has_later_entry)
+    // A directory without outputs belongs to the copy of a case if another one there has some.
+    const DirectoryEvidence& evidence =
+        directory.has_output || !is_within(path, working_directory) ? directory : whole_case;
+    if (directory.omitted_path && (directory.has_earlier_entry || evidence.has_output) && !directory.has_later_entry)
       return directory.omitted_path;
-    const DirectoryEvidence& evidence = directory.has_output ? directory : whole_case;
     if (!evidence.has_output || evidence.has_recorded_time) continue;
     for (const Record& version : directory.final_versions) {
       const std::string output_path = expand_path(std::string(version.path), working_directory);
