@@ -14,6 +14,7 @@
 #include "files/agent_socket.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/wrapper_process.hpp"
+#include "files/preload/write_reports.hpp"
 
 using namespace reprise;
 using namespace reprise::files;
@@ -148,6 +149,9 @@ void reprise_release_sigterm() {
 int kill(pid_t pid, int signal_number) noexcept {
   if ((signal_number == SIGKILL || signal_number == SIGSTOP || signal_number == SIGTERM) && pid != getpid())
     call_agent({AgentRequest::Kind::announce_signal, pid, signal_number});
+  // A task uses these signals to look for its own child, or to end it.
+  const bool is_message = signal_number != 0 && signal_number != SIGKILL && signal_number != SIGTERM;
+  if (is_message && pid != getpid() && is_in_task()) prepare_message(-1);
   return REPRISE_NEXT(kill)(pid, signal_number);
 }
 

@@ -8,7 +8,9 @@ Control: `main` waits for the task first.
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
 
-CHANNELS = ("socket", "semaphore", "pool-with-thread", "pool-while-computing", "inherited-descriptor", "wide-stream")
+CHANNELS = (
+    "socket", "semaphore", "signal", "pool-with-thread", "pool-while-computing", "inherited-descriptor", "wide-stream"
+)
 
 
 def check_channels(scenario: Scenario) -> Verdict:

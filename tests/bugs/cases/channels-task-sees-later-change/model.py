@@ -3,6 +3,7 @@
 import ctypes
 import multiprocessing
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -22,6 +23,8 @@ is_rewritten = threading.Event()
 def serve_request() -> None:
     if CHANNEL == "socket":
         child_end.recv(1)
+    elif CHANNEL == "signal":
+        signal.sigwait([signal.SIGUSR2])
     else:
         request.acquire()
     child_end.send(os.pread(descriptor, 1, 0))
@@ -33,8 +36,8 @@ def run_reader() -> bytes:
 
 def read_wind() -> int:
     is_rewritten.wait(1)
-    if CHANNEL in ("socket", "semaphore"):
-        own_end.send(b"?") if CHANNEL == "socket" else request.release()
+    if CHANNEL in SENDERS:
+        SENDERS[CHANNEL]()
         return int(own_end.recv(1))
     if CHANNEL == "pool-with-thread":
         with ThreadPoolExecutor(1) as own_pool:
@@ -57,8 +60,15 @@ os.set_inheritable(descriptor, CHANNEL == "inherited-descriptor")
 stream = ctypes.c_void_p(LIBC.fopen(b"wind.txt", b"re"))
 own_end, child_end = socket.socketpair()
 request = multiprocessing.Semaphore(0)
-if CHANNEL in ("socket", "semaphore"):
-    multiprocessing.Process(target=serve_request, daemon=True).start()
+server = multiprocessing.Process(target=serve_request, daemon=True)
+SENDERS = {
+    "socket": lambda: own_end.send(b"?"),
+    "semaphore": request.release,
+    "signal": lambda: os.kill(server.pid, signal.SIGUSR2),
+}
+if CHANNEL in SENDERS:
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+    server.start()
 pool = ThreadPoolExecutor(1)
 pool.submit(int).result()
 runtime = reprise.Runtime()
