@@ -2,15 +2,10 @@
 
 #include <dlfcn.h>
 
-#include <algorithm>
 #include <cstdlib>
+#include <initializer_list>
 
 namespace reprise {
-
-std::uint32_t choose_task_thread_count() {
-  const char* value = std::getenv("OMP_NUM_THREADS");
-  return value != nullptr && dlsym(RTLD_DEFAULT, "omp_set_num_threads") != nullptr ? std::max(1, std::atoi(value)) : 1;
-}
 
 void limit_task_threads() {
   if (std::getenv("OMP_NUM_THREADS") != nullptr) return;

@@ -80,10 +80,9 @@ NodeContext create_process_context() {
   }
   NodeContext context;
   limit_task_threads();
-  context.options.worker_count = std::max(1U, get_allowed_core_count() / choose_task_thread_count());
-  context.options.window_size = choose_window_size(context.options.worker_count);
-  context.options.may_spin = true;
-  context.options.are_outputs_synchronous = true;  // Without an agent, nothing sees the file calls that need an output.
+  // Without an agent, nothing sees a call that changes what a task reads, and nothing could restart the program.
+  context.options.is_sequential = true;
+  context.options.are_outputs_synchronous = true;
   context.transport = create_single_node_transport();
   context.outputs = create_local_output_service();
   return context;

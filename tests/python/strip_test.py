@@ -1,5 +1,6 @@
 """Work arrays, WriteDiscard and Splittable."""
 
+import os
 import resource
 import unittest
 
@@ -50,7 +51,7 @@ class StripTest(unittest.TestCase):
             runtime.launch_index(add_differences, 2, squares[work.padded_tiles], sums[work.interiors])
         column = runtime.read(sums[runtime.create_box(work, [0, 0], [39, 1])])
         np.testing.assert_array_equal(column.ravel(), 10 * (2 * np.arange(39) + 1))
-        self.assertIn(1, strip_heights)
+        self.assertEqual(1 in strip_heights, "HAS_SEVERAL_WORKERS" in os.environ)  # See parallel_test.py.
 
     def test_tasks_reuse_the_memory_of_numpy_temporaries(self):
         self.assertLess(self.runtime.wait(self.runtime.launch(count_page_faults)), 1000)
