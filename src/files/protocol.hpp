@@ -170,7 +170,7 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
-  report_base_directory,  ///< Precedes pin_base_directory(). It may rename the working directory.
+  report_base_directory,  ///< Precedes pin_base_directory().
   report_executable,      ///< The path is the original of the process's executable.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
@@ -183,7 +183,6 @@ enum class Operation : std::uint8_t {
   get_requested_output,
   report_delivered_output,
   finish_output_service,      ///< Returns the result of find_final_outputs(), which the service then delivers.
-  report_shared_staging,      ///< From another node. See BaseDirectory::check_staging().
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.

@@ -203,11 +203,6 @@ std::string shorten_resolved_path(std::string_view path, const std::string& reso
   return resolved_path.substr(is_relative ? base_directory.size() + 1 : 0);
 }
 
-void report_shared_staging(const std::string& path) {
-  if (has_server() && get_base_directory() != get_agent_directory())
-    send_request({Operation::report_shared_staging, {Scope::runtime}}, path);
-}
-
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash) {
   if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position, hash}, path);
 }
@@ -256,9 +251,11 @@ bool restore_output(const std::string& path) {
   return send_request({Operation::restore_output, {Scope::runtime}}, path).value != 0;
 }
 
-void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume,
+                          const std::string& other_base_directory) {
   if (get_interface() == nullptr) return;
-  call_server({Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? 1 : 0, position});
+  call_server({Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? 1 : 0, position},
+              other_base_directory);
 }
 
 void start_execution() {

@@ -39,8 +39,6 @@ void report_stalled_task(const std::string& task);
 /// The same while the issuing thread waits for tasks.
 void report_stalled_launch(const std::string& task);
 
-/// For any thread. See Operation::report_shared_staging.
-void report_shared_staging(const std::string& path);
 /// For any thread. See note_local_output().
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
 // See the Operations with these names.
@@ -77,7 +75,8 @@ void report_missing_output(const std::string& path, std::uint64_t size, std::uin
 bool restore_output(const std::string& path);
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
-void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume);
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume,
+                          const std::string& other_base_directory);
 /// Ends the fast-forward. On rank 0, the process's copies replace the real files.
 void start_execution();
 /// The inputs that this node has seen since the last call. Usually empty.

@@ -138,7 +138,6 @@ bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t mi
   const Path target = resolve_output_path(context_.disk, output.final_path, output.point_count != 0);
   const bool is_shared = context_.is_shared(output.final_path, target);
   if (!is_shared && context_.location != OutputLocation::local) return false;
-  if (is_shared && context_.options.node_index != 0) files::report_shared_staging(target);
   Path directory = target.parent_path();
   while (!context_.disk.exists(directory)) directory = directory.parent_path();
   if (context_.disk.get_free_bytes(directory) < min_free_bytes) return false;

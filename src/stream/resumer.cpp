@@ -80,7 +80,11 @@ void Resumer::load_target(const ResumePoint& point) {
   if (identity == nullptr) return;
   is_recovery_ = target_->invocation_id == identity->get_invocation_id();
   identity->add_components_of_checkpoint(target_->components, target_->invocation_id, target_->stream.position);
-  files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_);
+  const auto& [relative_base, absolute_base] = target_->base_directory;
+  const bool is_same_base = absolute_base == get_base_directory() ||
+                            relative_base == get_base_directory().lexically_relative(files::get_agent_directory());
+  files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_,
+                              is_same_base ? "" : absolute_base);
   // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
   if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&
       files::has_all_inputs())

@@ -259,8 +259,8 @@ TEST_F(FilesTest, ARedirectionOfAWrapperContinuesAfterARecovery) {
       EXPECT_EQ(read_file(directory / "log"), "1\n2\n3\n") << script << " in " << parent;
     }
   }
-  // --overwrite has removed the earlier journal.
-  EXPECT_EQ(run_shell("ls -A | wc -l"), "2\n") << run_shell("ls -AlR");
+  // --overwrite has removed the earlier journal, and has recorded that.
+  EXPECT_EQ(run_shell("ls -A | grep -v deleted-journals | wc -l"), "2\n") << run_shell("ls -AlR");
   remove_all(memory_directory);
 }
 

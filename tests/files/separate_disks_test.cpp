@@ -93,10 +93,10 @@ TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
 TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine) {
   run_shell("mkdir 0/logs 1/logs 2/logs; echo old > 0/logs/jobs");
   const Arguments actions{"checkpoint:", gate, "append:logs/jobs"};
-  expect_failure(run_and_lose_coordinator(actions), "the program appends to logs/jobs, which had 4 bytes");
+  expect_failure(run_and_lose_coordinator(actions), "the program may continue logs/jobs, which had 4 bytes");
   run_shell("rm -r 0/run 0/logs/jobs");
   start_machines(actions, {"--resume"});
-  expect_failure(wait_for_machines(), "the program appends to logs/jobs, which had 4 bytes");
+  expect_failure(wait_for_machines(), "the program may continue logs/jobs, which had 4 bytes");
   run_shell("echo old | tee 0/logs/jobs 1/logs/jobs > 2/logs/jobs");
   start_machines(actions, {"--resume"});
   const CommandResult result = wait_for_machines();
@@ -104,14 +104,29 @@ TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine
   EXPECT_EQ(run_shell("cat $(ls -S ?/logs/jobs)"), "old\n0\nold\nold\n");
 }
 
-TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrOverwritesIt) {
+TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramHasRemovedItOrOverwritesIt) {
   run_shell("mkdir 0/out 1/logs 2/logs 0/logs; echo old | tee 0/first 0/second 0/third 0/out/log > 0/logs/log");
   const CommandResult result = run_and_lose_coordinator(
-      {"checkpoint:", gate,
-       "sh:rm -rf first out; mkdir out; test ! -e second || rm second; : > third; find logs -type f -delete; "
-       "for path in first second third out/log logs/log; do echo new >> $path; done"});
+      {"checkpoint:",
+       "sh:rm -rf first out; mkdir out; test ! -e second || rm second; find logs -type f -delete; "
+       "for path in first second out/log logs/log; do echo new >> $path; done",
+       "task:true", gate, "sh:: > third; echo new >> third"},
+      "grep -q new 0/logs/log");
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_EQ(run_shell("cat [12]/first [12]/second [12]/third [12]/*/log"), "new\nnew\nnew\nnew\nnew\n");
+}
+
+TEST_F(SeparateDisksTest, ATakeoverRefusesToStartALogOfTheLostMachineAfterALookUp) {
+  run_shell("echo old > 0/log");
+  expect_failure(
+      run_and_lose_coordinator({"checkpoint:", gate, "sh:test -e log || echo header > log; echo new >> log"}),
+      "the program may continue log, which had 4 bytes");
+}
+
+TEST_F(SeparateDisksTest, ATakeoverRefusesToOpenALogOfTheLostMachineAsFortranDoes) {
+  run_shell("echo old > 0/log");
+  expect_failure(run_and_lose_coordinator({"checkpoint:", gate, "sh:exec 3<> log"}),
+                 "the program may continue log, which had 4 bytes");
 }
 
 TEST_F(SeparateDisksTest, AcceptingAChangedProgramDoesNotCoverALaterTakeover) {
@@ -337,11 +352,11 @@ TEST_F(SeparateDisksTest, ANewCoordinatorWaitsForARestoredOutputAlthoughItsFastF
   EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
 }
 
-TEST_F(SeparateDisksTest, ARepeatDoesNotListAFileThatTheRunHasNotFound) {
+TEST_F(SeparateDisksTest, ATakeoverRefusesAFileThatTheRunHasNotFound) {
   run_shell("mkdir 0/data 1/data 2/data; touch 0/data/a 1/data/a 2/data/a 1/data/b 2/data/b");
   const CommandResult result = run_and_lose_coordinator({"sh:test -e data/b; ls data > names", "checkpoint:", gate});
-  EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("cat [12]/names"), "a\n");
+  expect_failure(result, "data/b is on the machine that takes over rank 0");
+  EXPECT_EQ(run_shell("ls 1/data 2/data | grep -cx b"), "2\n");
 }
 
 TEST_F(SeparateDisksTest, ARepeatFindsAnOutputInADirectoryThatTheRunHadNotFound) {

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr NodeId max_explaining_node_count = 2;
 constexpr const char* input_log_directory_name = "read-inputs";
 
+const std::int64_t agent_start_time = files::get_file_time();
+
 /// The server of the agent's last program that has executed tasks, or else of any that has ended.
 std::shared_ptr<files::FileServer> final_server;
 std::mutex final_server_mutex;
@@ -51,7 +53,7 @@ files::InputLog::Options create_input_log_options(const AgentConfig& agent, cons
   const Path node_directory = get_node_directory(agent);
   const Path relative_path = Path(input_log_directory_name) / fmt::format("{:016x}", config.invocation_id);
   files::InputLog::Options options{
-      node_directory / relative_path, {node_directory / relative_path}, config.invocation_id};
+      node_directory / relative_path, {node_directory / relative_path}, config.invocation_id, agent_start_time};
   for (NodeId id = 0; agent.is_local && id < agent.nodes.size(); ++id) {
     if (id != agent.id)
       options.readable_directories.push_back(node_directory.parent_path() / fmt::format("node-{}", id) / relative_path);
@@ -145,8 +147,6 @@ void ProgramFiles::observe_command(const ProgramCommand& command) {
   if (!kept_checkpoints_.empty() && command.acknowledged_position == kept_checkpoints_.front().position)
     server_->release_versions(std::exchange(kept_checkpoints_, {}));
 }
-
-void ProgramFiles::observe_output() { server_->record_printed_output(); }
 
 bool ProgramFiles::observe_message(const ProgramMessage& message) {
   const auto* request = std::get_if<CommitRequest>(&message);

@@ -35,8 +35,6 @@ class ProgramFiles {
 
   void observe_config(const ProgramConfig& config);
   void observe_command(const ProgramCommand& command);
-  /// Call this before the agent gets text from the program's standard output.
-  void observe_output();
   /// Returns false if the agent must not receive `message`.
   [[nodiscard]] bool observe_message(const ProgramMessage& message);
 

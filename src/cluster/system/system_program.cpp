@@ -153,8 +153,6 @@ class SystemProgram final : public Program {
     };
     log_text(std::get_if<OutputText>(&event));
     log_text(std::get_if<ErrorText>(&event));
-    if (const auto* output = std::get_if<OutputText>(&event); output != nullptr && !output->text.empty())
-      settings_.files->observe_output();
     std::unique_lock lock(mutex_);
     has_space_.wait(lock, [&] { return is_closing_ || events_.size() < max_queued_event_count; });
     if (is_closing_) return;

@@ -73,10 +73,6 @@ void ContentHashes::start_hashing_once(const std::string& location, const Finger
   start_hashing(location, fingerprint);
 }
 
-bool ContentHashes::has_whole_hash(const Fingerprint& fingerprint) {
-  return fingerprint.size > max_small_file_bytes && journal_.read_note(get_note_name(fingerprint));
-}
-
 void ContentHashes::wait_for_hashing() {
   std::unique_lock lock(mutex_);
   has_changed_.wait_for(lock, hashing_timeout,

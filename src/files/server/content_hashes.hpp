@@ -35,8 +35,6 @@ class ContentHashes {
   void start_hashing(const std::string& location, const Fingerprint& fingerprint);
   /// As start_hashing(), unless another process with this journal has called this for the same content in `epoch`.
   void start_hashing_once(const std::string& location, const Fingerprint& fingerprint, std::uint64_t epoch);
-  /// Whether the background hash of a large file is complete.
-  bool has_whole_hash(const Fingerprint& fingerprint);
   /// Blocks for at most a few seconds while the background thread has a file that it may finish by then.
   void wait_for_hashing();
 

@@ -224,11 +224,11 @@ void CopiedFiles::add_continued_file(const FileState& file) {
   publish_prefix(name, prefix);
 }
 
-void CopiedFiles::verify_appended_file(const FileState& file) {
-  if (view_.options.writer_notes == nullptr || file.source != FileSource::original) return;
+void CopiedFiles::verify_continued_file(const FileState& file, int flags) {
+  if (view_.options.writer_notes == nullptr) return;
   // Otherwise an earlier writer has opened the file, and add_continued_file() knows more.
   if (!view_.options.writer_notes->find_note(view_.get_note_name(prefix_note_kind, file.first_path)))
-    original_sizes_.verify_size(file);
+    original_sizes_.verify_size(file, flags);
 }
 
 void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {

@@ -220,7 +220,7 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   editor_.forget_absence(file.path);
   // The removal or the replacement of a directory fails unless it is empty.
   if (std::error_code ignored; !file.is_directory() || fs::is_empty(file.path, ignored))
-    view_.records.record_task_change(file);
+    view_.records.get_repeated_inputs().record_task_change(file);
   const bool has_later_change = view_.states_for_tasks.contains(file.path) && !file.exists() &&
                                 change != view_.changes.end() && change->second.kind != FileKind::absent;
   if (is_removal) {
@@ -319,7 +319,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
   if (is_direct(file)) return create_for_task(file, flags, mode, access);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
-  if (is_writing && (flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_task(access)) copies_.verify_appended_file(file);
+  if (is_writing && !is_task(access)) copies_.verify_continued_file(file, flags);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
   if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
   if (file.exists() && is_exclusive) throw_errno(EEXIST);
@@ -727,11 +727,8 @@ FileReply FileCalls::list_directory(const std::string& path, const Access& acces
   std::string records;
   for (const char* name : {".", ".."}) append_directory_record(records, short_path, name, FileKind::directory);
   if (directory.is_directory()) {
-    std::map<std::string, FileKind> entries = view_.list_directory(directory, access);
-    const auto& [own_path, other_path] = view_.directory_alias;
-    if (get_parent_path(other_path) == directory.path && entries.contains(get_file_name(other_path)))
-      entries[get_file_name(own_path)] = entries.extract(get_file_name(other_path)).mapped();
-    for (const auto& [name, kind] : entries) append_directory_record(records, short_path, name, kind);
+    for (const auto& [name, kind] : view_.list_directory(directory, access))
+      append_directory_record(records, short_path, name, kind);
     if (const std::string cache = view_.get_private_bytecode_cache(directory); read_attributes(cache).is_directory())
       append_directory_record(records, short_path, bytecode_cache_name, FileKind::directory);
   }
@@ -801,7 +798,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if (!is_direct(source) && !source.is_directory() && (old_path.ends_with('/') || new_path.ends_with('/')))
     throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
-    if (source.is_directory()) view_.records.record_task_change(source);
+    if (source.is_directory()) view_.records.get_repeated_inputs().record_task_change(source);
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);

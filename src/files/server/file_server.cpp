@@ -16,7 +16,6 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
-#include "files/server/removed_originals.hpp"
 #include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
@@ -154,7 +153,6 @@ void FileServer::stop_serving() {
     editor_.install_remaining_copies();
     editor_.record_final_contents();
     editor_.get_output_history().save_final_changes();
-    view_.check_missing_stores();
   } catch (const std::exception& error) {
     handle_failure_({error.what()});
   } catch (const RetryRequest&) {  // A later epoch writes the files.
@@ -166,7 +164,6 @@ void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
     outputs_.separate_skipped_outputs();
-    base_directory_.remove_dangling_link();
     if (!has_succeeded || !view_.journal.is_created()) return;
     remove_abandoned_names(view_, editor_.get_real_files(), repeated_epochs_.list_epochs());
     view_.journal.record_success(final_epoch);
@@ -211,12 +208,6 @@ bool FileServer::sync_journal() try {
 } catch (const Error& error) {
   handle_failure_({error.what()});
   return false;
-}
-
-void FileServer::record_printed_output() {
-  if (!view_.records.has_unlogged_absences()) return;
-  const std::scoped_lock lock(view_mutex_);
-  view_.records.record_printed_output();
 }
 
 void FileServer::release_versions(std::vector<CheckpointKey> kept_checkpoints) {
@@ -264,10 +255,7 @@ void FileServer::perform_maintenance() {
   if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
   const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
-  const bool has_trial_ended = !view_.trial_paths.empty() && (next_role_ || !view_.role.is_follower);
   lock.unlock();
-  // A trial may wait for ever, and so never get to check_trial().
-  if (has_trial_ended) handle_failure_({.message = describe_trial(view_), .needs_restart = true});
   if (!kept_checkpoints.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
     view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_checkpoints.front().position);
   try {
@@ -318,7 +306,7 @@ void FileServer::serve_connection(const Descriptor& connection) {
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
   if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
-  counters_->has_polled_paths = view_.records.has_polled_paths();
+  counters_->has_polled_paths = view_.records.get_log().has_polled_paths();
   if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
 }
@@ -461,7 +449,6 @@ Access FileServer::describe_access(const Request& request) {
 }
 
 FileReply FileServer::handle_request(Request request) {
-  check_trial(view_, request.operation);
   apply_next_role();
   Caller& caller = request.caller;
   if (caller.can_wait) view_.issuing_pid = request.pid;
@@ -481,7 +468,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::check_child_process:
       return handle_context_request(request, access);
     case Operation::report_base_directory:
-      base_directory_.select_directory(read_directory_path(request.pid, AT_FDCWD), access);
+      base_directory_.select_directory(read_directory_path(request.pid, AT_FDCWD));
       return {};
     case Operation::declare_output:
       return declare_output(request, access);
@@ -508,6 +495,7 @@ FileReply FileServer::handle_request(Request request) {
       throw WorkerConflictError(request.paths[0] + " waits for a lock while the program waits for it");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
+      base_directory_.expect_directory(request.paths[0]);
       view_.records.expect_records(read_peer_file(request.pid, request.directories[0]), request.value,
                                    request.flags != 0);
       return {};
@@ -538,7 +526,7 @@ FileReply FileServer::handle_request(Request request) {
       return {};
     default:
       if (is_ahead_of_printed_text(request)) return {.outcome = Outcome::retry};
-      return handle_view_request(request, access);
+      return handle_path_request(request, access);
   }
 }
 
@@ -549,15 +537,6 @@ bool FileServer::is_ahead_of_printed_text(const Request& request) {
          view_.role.is_writer() && request.waited_milliseconds < printed_text_timeout_milliseconds &&
          request.paths[0].ends_with(std::string_view(path).substr(path.rfind('/') + 1)) &&
          std::filesystem::equivalent(get_absolute_path(request, 0), path, error) && has_pending_text_();
-}
-
-FileReply FileServer::handle_view_request(const Request& request, const Access& access) try {
-  outputs_.add_declared_outputs();
-  return handle_path_request(request, access);
-} catch (const RetryRequest&) {
-  // The other causes of a retry end at once.
-  if (access.waited_milliseconds >= maintenance_interval_milliseconds) base_directory_.require_common_directory();
-  throw;
 }
 
 FileReply FileServer::declare_output(const Request& request, const Access& access) {
@@ -601,7 +580,6 @@ FileReply FileServer::handle_container_request(Request request, Access access, c
   }
   if (operation == Operation::get_working_directory) return {.text = request.paths[0]};
   access.container = &mounts;
-  outputs_.add_declared_outputs();
   FileReply reply = handle_path_request(request, access);
   if (is_translated && reply.outcome == Outcome::direct) return {.outcome = Outcome::direct};
   return reply;
@@ -764,7 +742,6 @@ FileReply FileServer::handle_output_request(const Request& request) {
       view_.output_requests.report_service(request.pid, request.flags != 0);
       return {};
     case Operation::report_checkpoint:
-      view_.check_missing_stores();
       if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
         outputs_.add_declared_outputs();
       checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : view_.role.epoch},
@@ -795,7 +772,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::restore_output:
       return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
     case Operation::report_release:
-      view_.records.record_release(request.value);
+      view_.records.get_log().record_release(request.value);
       return {};
     case Operation::has_all_inputs:
       return {.value = view_.records.has_all_inputs() ? 1U : 0U};
@@ -803,9 +780,6 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.text = view_.options.working_directory};
     case Operation::get_requested_output:
       return {.text = view_.output_requests.get_requested_path()};
-    case Operation::report_shared_staging:
-      base_directory_.check_staging(request.paths[0]);
-      return {};
     case Operation::report_local_output:
       if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
       return {};
@@ -834,6 +808,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
 }
 
 FileReply FileServer::handle_path_request(const Request& request, const Access& access) {
+  outputs_.add_declared_outputs();
   const int flags = request.flags;
   if (request.operation == Operation::record_read || request.operation == Operation::make_writable) {
     const FileId id = read_file_id(get_peer_descriptor_path(request.pid, request.directories[0]));
@@ -846,7 +821,6 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   switch (request.operation) {
     case Operation::open:
       checkpoint_outputs_.check_open(path, flags, access);
-      base_directory_.check_task_file(path, flags, access);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
       return calls_.look_up_file(path, flags, false, access);
@@ -895,7 +869,6 @@ FileReply FileServer::locate_executable(const std::string& path, const Access& a
 
 FileReply FileServer::start_execution(const Request& request) try {
   if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
-  base_directory_.verify_directory();
   if (view_.role.has_rank_zero && !view_.changes.empty()) outputs_.add_declared_outputs();
   // The installation needs the outputs that the new epoch restores.
   const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
@@ -920,7 +893,6 @@ FileReply FileServer::start_execution(const Request& request) try {
     reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
   attributes_.install_changes();
   is_installing_ = false;
-  base_directory_.publish_directory();
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
   throw_disk_error(error.code().value(),

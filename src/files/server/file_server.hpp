@@ -10,6 +10,7 @@
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
 #include "files/server/launch_contexts.hpp"
+#include "files/server/repeated_epochs.hpp"
 #include "files/server/socket_file.hpp"
 #include "files/server/task_directories.hpp"
 #include "files/server/task_outputs.hpp"
@@ -55,8 +56,6 @@ class FileServer {
   /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
   /// happen.
   [[nodiscard]] bool sync_journal();
-  /// Must precede the printing of text that the program has written to standard output.
-  void record_printed_output();
   /// `kept_checkpoints` are the acknowledged checkpoint, and then the earlier kept ones.
   void release_versions(std::vector<CheckpointKey> kept_checkpoints);
 
@@ -80,8 +79,6 @@ class FileServer {
   /// Whether `request` would see the file of the run's standard output without the last printed lines.
   bool is_ahead_of_printed_text(const Request& request);
   FileReply handle_path_request(const Request& request, const Access& access);
-  /// As handle_path_request(), with the declared outputs in their common directory.
-  FileReply handle_view_request(const Request& request, const Access& access);
   FileReply declare_output(const Request& request, const Access& access);
   /// See Operation::count_changes.
   [[nodiscard]] std::uint64_t count_changes(pid_t pid) const;
@@ -142,7 +139,7 @@ class FileServer {
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   RepeatedEpochs repeated_epochs_{view_};
-  BaseDirectory base_directory_{view_, editor_.get_real_files(), calls_, repeated_epochs_};
+  BaseDirectory base_directory_{view_};
   LaunchContexts contexts_;
   TaskDirectories task_directories_;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.

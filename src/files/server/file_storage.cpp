@@ -250,7 +250,6 @@ void RealFiles::create_directory(const std::string& path, mode_t mode) {
 void RealFiles::remove_directory(const std::string& path) {
   check_epoch();
   unlink(journal_.get_marker_path(path + '/').c_str());
-  if (const std::string& link = view_.directory_alias.first; get_parent_path(link) == path) unlink(link.c_str());
   if (rmdir(path.c_str()) != 0 && errno != ENOTEMPTY && errno != ENOENT && errno != ENOTDIR) throw_errno(errno);
 }
 

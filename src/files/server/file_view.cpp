@@ -11,7 +11,6 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
-#include "files/server/removed_originals.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -33,9 +32,6 @@ constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
 constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
 /// The members of a directory are sent in pages, each of which fits in a message. The last page is not full.
 constexpr std::size_t members_per_page = 1000;
-
-/// Python lists the directories of its search path, and must find a module that the user has added.
-bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
 
 bool is_node_directory_name(std::string_view name) {
   constexpr std::string_view prefix = "node-";
@@ -182,10 +178,6 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     if (name == "." || name == "..") continue;
 
     const std::string entry_path = directory.path + '/' + name;
-    if (entry_path == directory_alias.first) {
-      names.push_front(get_file_name(directory_alias.second));
-      continue;
-    }
     std::string whole_path = entry_path;
     for (const std::string& later_name : names) whole_path += '/' + later_name;
     if (name == bytecode_cache_name && access.caller.scope != Scope::runtime) {
@@ -211,6 +203,8 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     const std::string target = std::filesystem::read_symlink(state.location, error);
     if (error && state.location == state.first_path) throw RetryRequest{};  // The writer has just removed it.
     if (error) throw std::system_error(error);
+    if (access.caller.scope != Scope::runtime && is_input(state))
+      records.get_repeated_inputs().repeat_link(state.first_path, target, access.caller.scope);
     const std::vector<std::string> target_names = absl::StrSplit(target, '/', absl::SkipEmpty());
     names.insert(names.begin(), target_names.begin(), target_names.end());
     if (target.starts_with('/')) states.resize(1);
@@ -381,8 +375,7 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
     }
   }
   if (!role.is_executing && access.caller.scope == Scope::program && is_input(file) &&
-      records.was_absent(path, access.caller.position) &&
-      !(attributes.exists() && add_trial_path(*this, path, access))) {
+      records.was_absent(path, access.caller.position)) {
     attributes = {};
   }
   // No output is a symbolic link. The program has put this one at its path later.
@@ -474,10 +467,6 @@ void FileView::resolve_missing_output(FileState& file) const {
   if (!file.exists()) file.kind = FileKind::regular;  // It is the member of a store.
   file.size = attributes.size;
   file.mode = attributes.mode != 0 ? attributes.mode : get_default_mode(file.kind);
-}
-
-void FileView::check_missing_stores() const {
-  if (!listed_missing_stores.empty()) throw_missing_store(format_path(*listed_missing_stores.begin()));
 }
 
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
@@ -632,10 +621,9 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     }
   };
   add_names(changes);
-  if (is_missing_output(directory)) {
-    add_names(missing_outputs);
-    if (access.caller.scope == Scope::program) listed_missing_stores.insert(directory.path);
-  }
+  if (is_missing_output(directory) && access.caller.scope == Scope::program)
+    throw_missing_store(format_path(directory.path));
+  if (is_missing_output(directory)) add_names(missing_outputs);
   const bool is_task = access.caller.scope == Scope::task;
   if (is_task) add_names(states_for_tasks);
   if (is_task && !std::exchange(usages[directory.path].is_listed_by_task, true)) {
@@ -667,7 +655,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
-  if (access.caller.scope == Scope::program) repeat_listing(directory, original_names, entries);
+  if (access.caller.scope != Scope::runtime)
+    repeat_listing(directory, access.caller, std::move(original_names), entries);
   return entries;
 }
 
@@ -717,15 +706,23 @@ bool FileView::is_listed(const std::string& directory) const {
   return usage != usages.end() && (usage->second.listing_count != 0 || usage->second.is_listed_by_task);
 }
 
-void FileView::repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
+void FileView::repeat_listing(const FileState& directory, const Caller& caller, std::set<std::string> original_names,
                               std::map<std::string, FileKind>& entries) {
-  const std::uint64_t ordinal = usages[directory.path].listing_count++;
+  const std::uint64_t ordinal = caller.scope == Scope::program ? usages[directory.path].listing_count++ : 0;
   if (directory.source == FileSource::output || directory.source == FileSource::task || skipped_position != 0 ||
       directory.path == options.run_directory) {
     return;
   }
   const bool has_modules = std::ranges::any_of(original_names, is_python_entry);
   const std::set<std::string>* first_names = journal.find_listing(directory.path, ordinal);
+  // The first run may have listed the directory of an output before or after its task had created it.
+  const auto holds_changes = [&](const std::string& name) {
+    const auto later_changes = get_descendants(changes, directory.path + '/' + name);
+    return later_changes.begin() != later_changes.end();
+  };
+  records.get_repeated_inputs().repeat_listing(directory.path, caller, !role.is_executing && first_names != nullptr,
+                                               holds_changes, original_names, entries);
+  if (caller.scope == Scope::task) return;
   // A repeat makes the program's own changes again, so they need no new entry.
   const auto is_covered = [&](const std::string& name) {
     return original_names.contains(name) || changes.contains(directory.path + '/' + name);
@@ -737,10 +734,8 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
   }
   if (role.is_executing || first_names == nullptr) return;
   for (const std::string& name : original_names) {
-    // The first run may have listed the directory of an output before or after its task had created it.
-    const auto later_changes = get_descendants(changes, directory.path + '/' + name);
     const bool is_module = has_modules && (is_python_entry(name) || role.is_changed_input_accepted);
-    if (!first_names->contains(name) && later_changes.begin() == later_changes.end() && !is_module) entries.erase(name);
+    if (!first_names->contains(name) && !holds_changes(name) && !is_module) entries.erase(name);
   }
   if (has_modules) return;  // The importer lists the directory, and does not depend on its other entries.
   for (const std::string& name : *first_names) {
@@ -784,7 +779,8 @@ void FileView::record_lookup(const FileState& file, const Access& access) {
   usages[file.first_path].is_looked_up_by_task |= access.caller.scope == Scope::task;
   if (!is_superseded(file)) usages[file.first_path].is_observed = true;
   check_original(file, role.is_writer());
-  if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);
+  // The runtime's own tasks create the directories of outputs.
+  if (is_input(file) && !(access.caller.is_internal && file.is_directory())) records.record_lookup(file, access.caller);
 }
 
 FileState FileView::require_content(FileState file, const Access& access) {
@@ -825,7 +821,7 @@ FileState FileView::record_read(const FileState& file, const Access& access, Inp
   check_original(file, true);
   FileState located_file = require_content(file, access);
   if (!is_input(located_file)) return located_file;
-  records.record_read(located_file, access.caller.position, use);
+  records.record_read(located_file, access.caller, use);
   if (access.caller.scope == Scope::program) records.record_link(located_file, access.caller.position);
   return located_file;
 }

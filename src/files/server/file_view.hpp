@@ -124,11 +124,6 @@ class FileView {
   /// The size and mode of each output that only the machine of a former rank 0 has, by path. The size may
   /// be `unknown_size`.
   std::map<std::string, FileAttributes> missing_outputs;
-  /// The stores among them that the program has listed. It has seen only one member, which suffices for a removal.
-  std::set<std::string> listed_missing_stores;
-  std::set<std::string> trial_paths;  ///< See add_trial_path().
-  /// The first path stands for the second, which has the same parent. See BaseDirectory.
-  std::pair<std::string, std::string> directory_alias;
 
   /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
   /// The symbolic links that it follows are added to `links`.
@@ -141,8 +136,6 @@ class FileView {
   /// The members of the remote `directory`, or null in a fast-forward to a checkpoint that does not record them. Throws
   /// RetryRequest if the writer has yet to use them.
   const StoreMembers* find_store_members(const FileState& directory, const Access& access);
-  /// Throws Error if the program has not removed one of `listed_missing_stores`.
-  void check_missing_stores() const;
   /// A task opens an original in `directory`.
   void add_task_inputs(const std::string& directory);
   /// Whether a task of any node has done that.
@@ -255,7 +248,7 @@ class FileView {
   [[noreturn]] void retry_until_timeout(const FileState& file, const Access& access) const;
   /// Throws RetryRequest if the writer shares the journal, and may still add `file` to it.
   void wait_for_writer(const FileState& file, const Access& access);
-  void repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
+  void repeat_listing(const FileState& directory, const Caller& caller, std::set<std::string> original_names,
                       std::map<std::string, FileKind>& entries);
 
   struct CachedMembers {

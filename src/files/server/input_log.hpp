@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -10,20 +12,44 @@
 
 namespace reprise::files {
 
-/// The inputs that the epochs of one invocation have read. A recovery repeats code whose lines are already printed, and
-/// whose inputs no checkpoint has yet. The log is not synced, and ends at the first error of its disk.
+/// After this many look-ups or listings without a launch in between, code may be waiting for a file.
+inline constexpr std::uint64_t min_poll_count = 3;
+
+/// What the epochs of one invocation have seen of their inputs. A recovery repeats code whose lines are already
+/// printed, and whose inputs no checkpoint has yet. The log is not synced, and ends at the first error of its disk.
 class InputLog {
  public:
   struct Options {
     std::string directory{};                          ///< This node's, with one file for each epoch.
     std::vector<std::string> readable_directories{};  ///< Those of the nodes that see the same files, and this one's.
     std::uint64_t invocation_id = 0;
+    std::int64_t start_time = 0;  ///< Of this node's agent, in the nanoseconds of file times.
   };
 
   enum class Mark : std::uint8_t {
-    excluded,  ///< The run has changed the path, or has seen a file appear there.
-    polled,    ///< The program has looked for an absent file repeatedly, with no launch in between.
-    passed     ///< It has then made a launch.
+    excluded,    ///< A task has changed the path, or a directory above it.
+    appeared,    ///< A process has found no file at the path, and later one.
+    task_files,  ///< Tasks have created files in the directory that have no Mark::excluded.
+    task_input   ///< A task has read the file.
+  };
+
+  /// The first and the last position of the look-ups with one result.
+  struct Interval {
+    std::uint64_t first = max_position;
+    std::uint64_t last = 0;
+    bool is_wait = false;  ///< The code at `last` may have been waiting for another result.
+
+    [[nodiscard]] bool contains(std::uint64_t position) const { return first <= position && position <= last; }
+  };
+  using Names = std::set<std::string>;
+
+  /// What the earlier epochs have seen at a path.
+  struct History {
+    std::optional<Fingerprint> fingerprint;
+    std::array<Interval, 2> lookups;  ///< Indexed by whether the file existed.
+    std::string link_target;
+    std::map<std::uint64_t, std::vector<std::shared_ptr<const Names>>> listings;  ///< By position, in their order.
+    bool is_changed_by_run = false;
   };
 
   InputLog(Options options, const ViewRole& role, VersionJournal& journal, std::string working_directory)
@@ -32,32 +58,44 @@ class InputLog {
         journal_(journal),
         working_directory_(std::move(working_directory)) {}
 
-  void add_read(const std::string& path, const Fingerprint& fingerprint) { append_entry(path, fingerprint); }
-  /// The program has found no file at `path`. The entry is pending until write_pending_absences().
-  void add_absence(const std::string& path);
-  void cancel_absence(const std::string& path) { pending_absences_.erase(path); }
-  /// Thread-safe.
-  [[nodiscard]] bool has_pending_absences() const { return has_pending_absences_; }
-  void write_pending_absences();
+  void add_read(const std::string& path, const Fingerprint& fingerprint);
+  void add_lookup(const std::string& path, bool exists, const Caller& caller);
+  /// Whether record_release() may end a wait: one look-up of a task, or several of the program.
+  [[nodiscard]] bool has_polled_paths() const { return !polled_paths_.empty(); }
+  /// The program has made the launches before `end_position`, so it has not waited for the files before them.
+  void record_release(std::uint64_t end_position);
+  void add_link(const std::string& path, const std::string& target);
+  void add_listing(const std::string& directory, std::uint64_t position, const Names& names);
+  /// The program changes `path`, or declares an output there.
+  void add_change(const std::string& path);
   /// All nodes that share the journal see the marks.
   void add_mark(Mark mark, const std::string& path);
+  bool has_mark(Mark mark, const std::string& path);
   /// Whether `path` or a directory above it has Mark::excluded.
   bool is_excluded(const std::string& path);
-  /// Whether an earlier epoch has found no file at `path`, and none has read one there or has ended while it waited.
-  bool has_absence(const std::string& path);
-  /// What an earlier epoch has read at `path`.
-  std::optional<Fingerprint> find_read(const std::string& path);
-  /// The paths for which find_read() has a result.
-  std::vector<std::string> list_read_paths();
+  /// By path.
+  std::map<std::string, History>& get_histories();
+  /// Returns an empty History for a path that no earlier epoch has used.
+  const History& get_history(const std::string& path);
+  [[nodiscard]] std::int64_t get_start_time() const { return options_.start_time; }
 
  private:
-  void load_earlier_epochs();
+  enum class EntryType : char { read = 'r', lookup = 'u', link = 'k', listing = 'l', change = 'c' };
+  /// An entry's numbers have a fixed width, so that a repeated look-up can overwrite its entry.
+  using Numbers = std::array<std::uint64_t, 4>;
+  struct Lookup {
+    Interval positions;
+    std::uint64_t repeat_count = 0;  ///< At `positions.last`.
+    std::optional<off_t> offset;
+  };
+
   [[nodiscard]] std::string get_note_name(Mark mark, const std::string& path) const;
-  bool has_mark(Mark mark, const std::string& path) {
-    return journal_.read_note(get_note_name(mark, path)).has_value();
-  }
-  /// An entry without a `fingerprint` is an absence.
-  void append_entry(const std::string& path, const std::optional<Fingerprint>& fingerprint);
+  /// Starts the file of this epoch, unless that is open.
+  void open_file();
+  /// Returns the offset of the entry, which by default is appended.
+  off_t write_entry(EntryType type, const Numbers& numbers, const std::string& path, const std::string& text = "",
+                    std::optional<off_t> offset = std::nullopt);
+  void write_lookup(const std::string& path, bool exists);
   void load_entries(const std::string& log_path);
 
   const Options options_;
@@ -66,11 +104,15 @@ class InputLog {
   const std::string working_directory_;
   Descriptor file_;
   std::uint64_t file_epoch_ = 0;
-  std::set<std::string> pending_absences_;
-  std::atomic<bool> has_pending_absences_ = false;
-  std::map<std::string, Fingerprint> earlier_reads_;
-  std::set<std::string> earlier_absences_;
-  std::uint64_t end_epoch_ = 0;  ///< These two cover the epochs before this one.
+  off_t file_size_ = 0;
+  // What that file has, by path.
+  std::map<std::string, std::array<Lookup, 2>> lookups_;
+  std::set<std::pair<std::string, bool>> polled_paths_;  ///< With whether the file exists.
+  std::set<std::string> links_;
+  std::map<std::string, Names> last_listings_;
+
+  std::map<std::string, History> histories_;
+  std::uint64_t end_epoch_ = 0;  ///< `histories_` covers the epochs before this one.
 };
 
 }  // namespace reprise::files

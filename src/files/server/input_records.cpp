@@ -24,11 +24,7 @@ constexpr const char* resumes_key = "../";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
-constexpr const char* added_file_cause = "it exists, and did not when the run first looked for it";
-
 constexpr std::size_t max_former_directory_count = 16;
-/// After this many repeats of a look-up without a launch in between, the program may be waiting for the file.
-constexpr std::uint8_t min_poll_count = 2;
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -76,25 +72,27 @@ InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::s
   ++record_count_;  // Every checkpoint has the working directory.
 }
 
-void InputRecords::record_lookup(const FileState& file, std::uint64_t position) {
-  InputRecord& previous = own_records_[file.first_path];
-  if (previous.absent_position == position && previous.poll_count < min_poll_count &&
-      ++previous.poll_count == min_poll_count) {
-    log_.add_mark(InputLog::Mark::polled, file.first_path);
-    polled_paths_[file.first_path] = position;
-  }
-  InputRecord record = previous;
+void InputRecords::record_lookup(const FileState& file, const Caller& caller) {
+  if (caller.scope == Scope::task) return repeated_inputs_.repeat_task_lookup(file, caller);
+  if (role_.is_executing) log_.add_lookup(file.first_path, file.exists(), caller);
+  InputRecord record = own_records_[file.first_path];
   if (record.is_present() || (record.is_absent() && !file.exists())) return;
-  (file.exists() ? record.present_position : record.absent_position) = position;
+  (file.exists() ? record.present_position : record.absent_position) = caller.position;
   add_own_record(file.first_path, record);
 }
 
-void InputRecords::record_read(const FileState& file, std::uint64_t position, InputUse use) {
+void InputRecords::record_read(const FileState& file, const Caller& caller, InputUse use) {
+  const std::uint64_t position = caller.position;
   if (file.first_path == executable_path_ && use == InputUse::execution) return;
   const bool is_declared = use == InputUse::declaration;
   InputRecord& previous = own_records_[file.first_path];
   previous.is_only_executed = use == InputUse::execution && (previous.is_only_executed || !previous.is_read());
   InputRecord record = previous;
+  if (!record.is_read() && caller.scope == Scope::task && has_other_machines_) {
+    if (!has_comparable_record(file.first_path) && !log_.get_history(file.first_path).fingerprint)
+      repeated_inputs_.require_unchanged_input(file.first_path, true);
+    log_.add_mark(InputLog::Mark::task_input, file.first_path);
+  }
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
     if (has_other_machines_ && file.size > max_small_file_bytes && is_on_local_file_system(file.location))
@@ -139,8 +137,7 @@ void InputRecords::add_own_record(const std::string& path, InputRecord record) {
   // Until exclude_executable(), `path` may be the executable.
   if (role_.is_executing && !executable_path_.empty()) verify_logged_read(path, record);
   if (role_.is_executing && record.is_read() && !own_records_[path].is_read()) log_read(path, record);
-  if (role_.is_executing) log_absence(path, record);
-  if (record.has_appeared && !own_records_[path].has_appeared) log_.add_mark(InputLog::Mark::excluded, path);
+  if (record.has_appeared && !own_records_[path].has_appeared) log_.add_mark(InputLog::Mark::appeared, path);
   own_records_[path] = record;
   // Machines may differ in the files that the program only finds, such as the output of an earlier run.
   if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
@@ -165,40 +162,23 @@ void InputRecords::exclude_executable(const std::string& path) {
   require_logged_inputs();
 }
 
-void InputRecords::record_task_change(const FileState& file) {
-  // Only another node may have read an existing file.
-  if (file.source == FileSource::original && (file.exists() || own_records_.contains(file.first_path)))
-    log_.add_mark(InputLog::Mark::excluded, file.first_path);
-}
-
-void InputRecords::record_release(std::uint64_t end_position) {
-  std::erase_if(polled_paths_, [&](const auto& entry) {
-    if (entry.second < end_position) log_.add_mark(InputLog::Mark::passed, entry.first);
-    return entry.second < end_position;
-  });
-}
-
-void InputRecords::log_absence(const std::string& path, const InputRecord& record) {
-  // The checkpoint has the earlier look-ups.
-  if (record.is_absent() && !record.is_present() && record.absent_position >= role_.start_position)
-    log_.add_absence(path);
-}
-
 void InputRecords::log_read(const std::string& path, const InputRecord& record) {
   // A newer file may be the undeclared one of another node's task, whose repeat writes or removes it again.
-  const std::int64_t change_time = read_change_time(get_target(path));
-  if (change_time != 0 && change_time <= role_.start_time) log_.add_read(path, record.fingerprint);
+  const std::string& target = get_target(path);
+  const bool may_be_unmarked = log_.has_mark(InputLog::Mark::task_files, get_parent_path(target)) ||
+                               (has_other_machines_ && !are_on_same_mount(target, working_directory_ + '/'));
+  const std::int64_t change_time = read_change_time(target);
+  if (change_time != 0 && (change_time <= role_.start_time || !may_be_unmarked))
+    log_.add_read(path, record.fingerprint);
 }
 
-// The code that read them runs again, and may miss one in a listing or in a task, which leaves no record.
+// The code that read them runs again, and may miss one in a listing or on another machine, which leaves no record.
 void InputRecords::require_logged_inputs() {
-  for (const std::string& path : log_.list_read_paths()) {
+  for (const auto& [path, history] : log_.get_histories()) {
     const auto known = known_records_.find(path);
-    if ((known != known_records_.end() && known->second.is_read()) || path == executable_path_ ||
-        path.ends_with(link_key_suffix) || read_change_time(path) != 0 || log_.is_excluded(path))
-      continue;
-    journal_.read_new_entries({});
-    if (!journal_.get_versions().contains(path)) refuse_input(path, {}, "it is missing");
+    if (history.fingerprint && (known == known_records_.end() || !known->second.is_read()) &&
+        path != executable_path_ && !path.ends_with(link_key_suffix) && read_change_time(path) == 0)
+      repeated_inputs_.refuse_change(path, "it is missing");
   }
 }
 
@@ -207,13 +187,14 @@ void InputRecords::start_execution() {
   for (const auto& [path, record] : own_records_) {
     verify_logged_read(path, record);
     if (record.is_read()) log_read(path, record);
-    log_absence(path, record);
+    // The checkpoint has the earlier look-ups.
+    if (record.absent_position == role_.start_position && !record.is_present())
+      log_.add_lookup(path, false, {.position = record.absent_position});
   }
 }
 
 void InputRecords::forget_lookup(const std::string& path) {
   if (!unsent_paths_.contains(path) || own_records_.at(path).is_read()) return;
-  log_.cancel_absence(path);
   unsent_paths_.erase(path);
   own_records_.erase(path);
 }
@@ -221,6 +202,10 @@ void InputRecords::forget_lookup(const std::string& path) {
 bool InputRecords::was_absent(const std::string& path, std::uint64_t position) const {
   const auto known = known_records_.find(path);
   return known != known_records_.end() && known->second.is_absent() && position < known->second.present_position;
+}
+
+bool InputRecords::was_absent_elsewhere(const std::string& path) const {
+  return was_absent(path, 0) && known_records_.at(path).fingerprint.token != journal_.get_token();
 }
 
 void InputRecords::verify_record(const std::string& path, const InputRecord& record) {
@@ -235,32 +220,25 @@ void InputRecords::verify_record(const std::string& path, const InputRecord& rec
   if (record.is_read() && known.is_read()) verify_fingerprint(path, record, known, is_resume_);
 }
 
-void InputRecords::verify_logged_absence(const std::string& path, const InputRecord& record) {
-  // Any node may have created a directory for an output.
-  if (record.is_absent() || !record.is_present() || !log_.has_absence(path) ||
-      read_attributes(path).kind != FileKind::regular || log_.is_excluded(path))
-    return;
-  // Elsewhere, the file may come from a machine with another journal.
-  if (has_other_machines_ &&
-      (!is_within(path, working_directory_) || !are_on_same_mount(path, working_directory_ + '/')))
-    return;
-  journal_.read_new_entries({});
-  if (!journal_.get_versions().contains(path)) refuse_input(path, record, added_file_cause);
+bool InputRecords::has_comparable_record(const std::string& path) const {
+  const auto known = known_records_.find(path);
+  if (known == known_records_.end() || !known->second.is_read()) return false;
+  const Fingerprint& fingerprint = known->second.fingerprint;
+  return fingerprint.size <= max_small_file_bytes || fingerprint.whole_hash != 0 ||
+         fingerprint.token == journal_.get_token();
 }
 
 void InputRecords::verify_logged_read(const std::string& path, const InputRecord& record) {
-  verify_logged_absence(path, record);
+  if (record.is_present()) repeated_inputs_.verify_lookup(path, true, record.present_position);
+  if (record.is_absent() && path != executable_path_)
+    repeated_inputs_.verify_lookup(path, false, record.absent_position);
   // The records of an earlier invocation accept changes, but only those made before this one has read the file.
-  if (const auto known = known_records_.find(path);
-      known != known_records_.end() && known->second.is_read() && (!is_resume_ || !record.is_read()))
-    return;
-  const std::optional<Fingerprint> fingerprint = log_.find_read(path);
+  if (has_comparable_record(path) && (!is_resume_ || !record.is_read())) return;
+  const std::optional<Fingerprint> fingerprint = log_.get_history(path).fingerprint;
   if (!fingerprint || log_.is_excluded(get_target(path))) return;
   InputRecord logged{.fingerprint = *fingerprint, .is_declared = record.is_declared};
-  if (record.is_absent() && !record.is_present()) refuse_input(path, logged, "it is missing");
-  // Only the samples can be compared, since that hash may never have started.
-  if (has_other_machines_ && !hashes_.has_whole_hash(*fingerprint))
-    logged.fingerprint.modification_time = record.fingerprint.modification_time;
+  if (record.is_absent() && !record.is_present() && !log_.has_mark(InputLog::Mark::appeared, path))
+    refuse_input(path, logged, "it is missing");
   if (record.is_read()) verify_fingerprint(path, record, logged, false);
 }
 
@@ -293,10 +271,8 @@ void InputRecords::verify_content(const FileState& file, InputRecord& known, boo
 }
 
 void InputRecords::refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const {
-  throw ChangedInputError(fmt::format(
-      "the input file {} has changed, or differs between nodes: {}. Restore it{}",
-      shorten_path(path.substr(0, path.find_last_not_of('/') + 1), working_directory_), cause,
-      known.is_declared ? "" : ", or pass --accept-changed-program with --resume or the same --resume-from"));
+  throw_changed_input(shorten_path(path.substr(0, path.find_last_not_of('/') + 1), working_directory_), cause,
+                      known.is_declared);
 }
 
 void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "files/server/content_hashes.hpp"
-#include "files/server/input_log.hpp"
+#include "files/server/repeated_inputs.hpp"
 #include "files/server/whole_file_hasher.hpp"
 
 namespace reprise::files {
@@ -21,7 +21,6 @@ struct InputRecord {
   bool has_appeared = false;  ///< One process has seen it absent, and later present.
   bool is_declared = false;
   bool is_only_executed = false;  ///< Every use of its content is an InputUse::execution. Not encoded.
-  std::uint8_t poll_count = 0;    ///< The repeats of the look-up at `absent_position`. Not encoded.
 
   [[nodiscard]] bool is_absent() const { return absent_position != max_position; }
   [[nodiscard]] bool is_present() const { return present_position != max_position; }
@@ -83,8 +82,8 @@ class InputRecords {
                std::atomic<std::uint64_t>& record_count, OriginalLookup find_original, bool has_other_machines = false,
                InputLog::Options log_options = {});
 
-  void record_lookup(const FileState& file, std::uint64_t position);
-  void record_read(const FileState& file, std::uint64_t position, InputUse use);
+  void record_lookup(const FileState& file, const Caller& caller);
+  void record_read(const FileState& file, const Caller& caller, InputUse use);
   /// Follows record_read(). Repeats that record for FileState::linked_path, which the user may point at another file.
   void record_link(const FileState& file, std::uint64_t position);
   /// A later expect_records() of a resume drops the record of `path`, unless that is a declared input.
@@ -92,22 +91,16 @@ class InputRecords {
   /// Starting the runtime's executable does not make it an input, because ProgramIdentity compares and pins it.
   /// Reading it does, since a read gets the original.
   void exclude_executable(const std::string& path);
-  /// A task changes or removes `file`.
-  void record_task_change(const FileState& file);
-  /// Thread-safe. See record_printed_output().
-  [[nodiscard]] bool has_unlogged_absences() const { return log_.has_pending_absences(); }
-  /// The program has printed text, which may depend on the files that it has not found. A recovery must not find them.
-  void record_printed_output() { log_.write_pending_absences(); }
-  /// Whether the program may be waiting for a file, since it has looked for it several times and not launched since.
-  [[nodiscard]] bool has_polled_paths() const { return !polled_paths_.empty(); }
-  /// The program has made the launches before `end_position`, so it has not waited for the files before them.
-  void record_release(std::uint64_t end_position);
+  InputLog& get_log() { return log_; }
+  RepeatedInputs& get_repeated_inputs() { return repeated_inputs_; }
   /// Call at the end of a fast-forward.
   void start_execution();
   /// Forgets a look-up that no checkpoint has yet, because the journal keeps its answer.
   void forget_lookup(const std::string& path);
   /// Whether the run that saved the checkpoint had found no file at `path` up to `position`.
   [[nodiscard]] bool was_absent(const std::string& path, std::uint64_t position) const;
+  /// Whether that was on a machine with another journal.
+  [[nodiscard]] bool was_absent_elsewhere(const std::string& path) const;
 
   /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
   void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume);
@@ -150,9 +143,9 @@ class InputRecords {
   [[nodiscard]] const std::string& get_target(const std::string& path) const;
   void verify_record(const std::string& path, const InputRecord& record);
   void log_read(const std::string& path, const InputRecord& record);
-  void log_absence(const std::string& path, const InputRecord& record);
   void require_logged_inputs();
-  void verify_logged_absence(const std::string& path, const InputRecord& record);
+  /// Whether a comparison with the checkpoint's record of `path` covers the whole content.
+  [[nodiscard]] bool has_comparable_record(const std::string& path) const;
   void verify_logged_read(const std::string& path, const InputRecord& record);
   void verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known, bool may_have_grown);
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
@@ -168,6 +161,7 @@ class InputRecords {
   const OriginalLookup find_original_;
   const bool has_other_machines_;
   InputLog log_;
+  RepeatedInputs repeated_inputs_{log_, journal_, role_, working_directory_, has_other_machines_};
   ContentHashes hashes_{journal_};
   WholeFileHasher whole_file_hasher_{journal_};
   std::map<std::string, WholeFileHasher::Hash> pending_hashes_;  ///< Of `own_records_`.
@@ -177,7 +171,6 @@ class InputRecords {
   std::map<std::string, std::string> link_targets_;  ///< By the key of a record of record_link().
   std::set<std::string> unsent_paths_;
   std::set<std::string> accepted_paths_;
-  std::map<std::string, std::uint64_t> polled_paths_;  ///< With the position of the look-ups.
   std::set<std::string> read_paths_;  ///< By an earlier invocation, even if their changes are accepted.
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.

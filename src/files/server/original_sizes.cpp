@@ -1,5 +1,6 @@
 #include "files/server/original_sizes.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <xxhash.h>
@@ -57,34 +58,31 @@ void OriginalSizes::publish_sizes() {
   const std::string recorded = is_change_accepted ? "" : view_.records.get_writer_records().original_sizes;
   nlohmann::json document =
       notes->find_note(note_name).value_or(recorded.empty() ? nlohmann::json() : decode_json(recorded));
-  if (!document.is_null() && document.at(0) != view_.journal.get_token()) {
-    document.at(1).get_to(inherited_sizes_);
-  } else if (const Sizes sizes = measure_sizes(); !sizes.empty() || !document.is_null() || is_change_accepted) {
-    document = nlohmann::json::array({view_.journal.get_token(), sizes});
-  }
+  is_inherited_ = !document.is_null() && document.at(0) != view_.journal.get_token();
+  sizes_ = is_inherited_ ? document.at(1).get<Sizes>() : measure_sizes();
+  if (!is_inherited_ && (!sizes_.empty() || !document.is_null() || is_change_accepted))
+    document = nlohmann::json::array({view_.journal.get_token(), sizes_});
   if (document.is_null()) return;
   view_.records.record_original_sizes(document.dump());
   notes->publish_note(note_name, view_.role.epoch, std::move(document));
 }
 
-bool OriginalSizes::may_have_been_removed(const FileState& file) const {
-  for (std::string path = file.path; path.size() > view_.options.working_directory.size();
-       path = get_parent_path(path)) {
-    const auto usage = view_.usages.find(path);
-    const bool is_missed = usage != view_.usages.end() && usage->second.is_observed &&
-                           usage->second.original_attributes == FileAttributes{};
-    if (is_missed || (!file.exists() && view_.is_listed(get_parent_path(path)))) return true;
-  }
-  return false;
-}
-
-void OriginalSizes::verify_size(const FileState& file) {
+void OriginalSizes::verify_size(const FileState& file, int flags) {
   publish_sizes();
-  if (!view_.role.is_writer() || file.first_path != file.path) return;
-  const auto expected = inherited_sizes_.find(hash_path(file.path));
-  if (expected == inherited_sizes_.end() || expected->second == file.size || may_have_been_removed(file)) return;
+  const auto expected = sizes_.find(hash_path(file.path));
+  if (!view_.role.is_writer() || expected == sizes_.end()) return;
+  const bool is_original = file.source == FileSource::original && file.first_path == file.path;
+  const bool is_truncated = (flags & O_TRUNC) != 0;
+  const std::string replacement_note_name = view_.get_note_name("replaced", file.path);
+  if (!is_inherited_ && (!is_original || is_truncated))
+    view_.options.writer_notes->publish_note(replacement_note_name, view_.role.epoch, true);
+  // A program that has looked for the file may truncate it only because this machine lacks it.
+  if (!is_inherited_ || !is_original || expected->second == file.size ||
+      (is_truncated && (file.exists() || !view_.usages[file.path].is_observed)) ||
+      view_.options.writer_notes->find_note(replacement_note_name))
+    return;
   throw Error(fmt::format(
-      "the program appends to {}, which had {} bytes on the machine of rank 0 and has {} on this one. Resume "
+      "the program may continue {}, which had {} bytes on the machine of rank 0 and has {} on this one. Resume "
       "on that machine, give this one the same bytes and pass --resume, or continue with this one's by "
       "--accept-changed-program with --resume or the same --resume-from",
       view_.format_path(file.path), expected->second, file.size));

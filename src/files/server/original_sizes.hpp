@@ -12,9 +12,9 @@ class OriginalSizes {
 
   /// Has an effect once in each epoch of a writer.
   void publish_sizes();
-  /// The program is about to append to the original `file`. Throws Error if the first writer would have continued other
-  /// rows.
-  void verify_size(const FileState& file);
+  /// The program is about to open `file` for writing with `flags`. Throws Error if the first writer may have continued
+  /// other rows.
+  void verify_size(const FileState& file, int flags);
 
  private:
   /// By the hash of the shortened path.
@@ -22,12 +22,11 @@ class OriginalSizes {
 
   Sizes measure_sizes();
   [[nodiscard]] std::uint64_t hash_path(const std::string& path) const;
-  /// Whether the program has made a call that would have led to the removal of `file` on a machine that has it.
-  [[nodiscard]] bool may_have_been_removed(const FileState& file) const;
 
   FileView& view_;
   std::uint64_t published_epoch_ = 0;
-  Sizes inherited_sizes_;  ///< Empty on the machine of the first writer.
+  Sizes sizes_;
+  bool is_inherited_ = false;  ///< The first writer was on another machine.
 };
 
 }  // namespace reprise::files

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "files/server/removed_originals.hpp"
+#include "files/server/leftover_files.hpp"
 
 namespace reprise::files {
 namespace {
@@ -283,7 +283,7 @@ void TaskOutputs::add_declared_outputs() {
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!view_.role.has_rank_zero) return;
-  remove_noted_originals(view_, editor_.get_real_files());
+  refuse_leftover_files(view_);
   if (view_.options.writer_notes != nullptr) editor_.keep_absent_originals();
   for (const auto& [file, position] : replaced_inputs_) {
     // The installation may have added it already, but only for the checkpoints before the output.

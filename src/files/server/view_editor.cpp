@@ -7,7 +7,6 @@
 
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
-#include "files/server/removed_originals.hpp"
 
 namespace reprise::files {
 namespace {
@@ -172,10 +171,8 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
   }
   if (view_.role.is_writer() && !is_declaration && change.kind != FileKind::absent)
     view_.created_outputs.add_program_file(path);
-  if (!is_declaration) {
-    view_.missing_outputs.erase(path);
-    view_.listed_missing_stores.erase(path);
-  }
+  if (!is_declaration) view_.missing_outputs.erase(path);
+  view_.records.get_log().add_change(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   entry = std::move(change);
@@ -299,7 +296,6 @@ void ViewEditor::remove_entry(const FileState& file, const Access& access) {
   retired_file.is_complete |= file.is_directory() && file.source == FileSource::original;
   retire_entry(retired_file, access);
   remove_store_part(view_, file);
-  note_removed_original(view_, file, access.caller.position);
   if (changes_real_entries()) real_files_.remove_file(file.path);
   mark_removed(file);
 }
@@ -459,17 +455,26 @@ void ViewEditor::keep_original(const std::string& path, const FileView::Change& 
 void ViewEditor::keep_absent_originals() {
   view_.journal.read_new_entries({});
   if (view_.journal.get_writer_epoch() >= view_.role.start_epoch) return;
+  std::vector<std::string> vacated_paths;
   for (const auto& [path, change] : view_.changes) {
     const bool is_created_by_task =
         (change.source == FileSource::output && change.first_path == path) || view_.usages[path].holds_outputs;
     if (is_created_by_task && view_.usages[path].original_attributes == FileAttributes{}) keep_original(path, change);
     // The program has renamed or linked this original, and the restoration of an output is about to replace it.
-    if (const auto first = view_.changes.find(change.first_path); change.source == FileSource::original &&
-                                                                  first != view_.changes.end() &&
-                                                                  first->second.source == FileSource::output)
-      keep_original(first->first, first->second);
+    const auto first = view_.changes.find(change.first_path);
+    if (change.source != FileSource::original || first == view_.changes.end() ||
+        first->second.source != FileSource::output)
+      continue;
+    keep_original(first->first, first->second);
+    if (first->second.end_position != 0) vacated_paths.push_back(first->first);
   }
   view_.journal.prepare_sync()();
+  // The output may be a store, or stay on another machine.
+  for (const std::string& path : vacated_paths) {
+    if (const FileState original = view_.find_original(path);
+        has_kept_content(original) && read_attributes(path) == original)
+      real_files_.remove_file(path);
+  }
 }
 
 void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {

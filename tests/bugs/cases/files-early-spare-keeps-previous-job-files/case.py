@@ -1,9 +1,10 @@
-"""Bug: A spare that gets rank 0 before its follower has done the set-up keeps the files of a previous job.
+"""Bug: A spare that gets rank 0 keeps the files of a previous job.
 
 Trigger: separate disks. The other machines than node 0 have `cleared/` and `stale.txt`, which `main` removes, and
-`kept/`, which it only creates. Node 0 is lost. In the control, it has those files too.
+`kept/`, which it only creates. Node 0 is lost, and the run must stop. In the control, it has those files too.
 """
 
+from harness.refusals import check_leftover_refusal
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, write_tree
@@ -23,6 +24,8 @@ def check_scenario(scenario: Scenario) -> Verdict:
     run.wait_for_line("pause 1")
     run.kill_node(0)
     status = run.wait_for_exit()
+    if not scenario.is_control:
+        return check_leftover_refusal(run, status, old_files)
     files = run.read_files(run.find_coordinator())
     got = format_outcome(run, status, f"{describe_difference(expected_files, files)} on node {run.find_coordinator()}")
     return status == 0 and files == expected_files, "status 0 and the files of --sequential", got

@@ -2,11 +2,12 @@
 
 Trigger: separate disks. The previous job has left `output/` on other machines than node 0, as after its own
 takeover. The set-up, after creating the runtime, clears `output/`. Node 0 is lost. In the control, node 0 has the
-old files too.
+old files too. Otherwise the run must stop.
 """
 
 
 from harness.processes import wait_until
+from harness.refusals import check_leftover_refusal
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, write_tree
@@ -25,6 +26,8 @@ def check_scenario(scenario: Scenario) -> Verdict:
     wait_until(lambda: cluster.get_checkpoint_position() > 40, "a checkpoint in the loop")
     cluster.kill_node(0)
     status = cluster.wait_for_exit()
+    if not scenario.is_control:
+        return check_leftover_refusal(cluster, status, old_files)
     lines, files = cluster.read_lines(), cluster.read_files(cluster.find_coordinator())
     got = format_outcome(cluster, status, f"{lines}, {describe_difference(expected_files, files)}")
     is_right = status == 0 and lines == expected_lines and files == expected_files

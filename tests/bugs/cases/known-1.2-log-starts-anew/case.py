@@ -1,7 +1,7 @@
 """Bug: Known bug 1.2: a log that only the lost machine had starts anew.
 
 Trigger: separate disks. Only node 0 has `jobs.log`, to which `main` appends at its end. Node 0 is lost before that.
-In the control, every machine has the log.
+The run must stop, since the rows are on no other disk. In the control, every machine has the log.
 """
 
 
@@ -9,7 +9,7 @@ from harness.processes import wait_until
 from harness.runs import Cluster, format_outcome
 from harness.scenario import Scenario, run_scenario
 from harness.trees import write_tree
-from harness.verdict import Verdict, select_outcome
+from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
@@ -22,9 +22,10 @@ def check_scenario(scenario: Scenario) -> Verdict:
     status = cluster.wait_for_exit()
     content = cluster.read_files(cluster.find_coordinator()).get("jobs.log")
     expected = b"job 1 is done\njob 2 is done\n"
-    is_refused = not scenario.is_control and status == 1 and "jobs.log" in cluster.read_error()
-    outcome = select_outcome(status == 0 and content == expected, is_refused)
-    return outcome, expected, format_outcome(cluster, status, content)
+    errors = "".join(agent.error for agent in cluster.agents.values())
+    is_refused = status == 1 and "the program may continue jobs.log" in errors and content is None
+    is_right = (status, content) == (0, expected) if scenario.is_control else is_refused
+    return is_right, "a stop that names jobs.log", format_outcome(cluster, status, content)
 
 
 run_scenario(check_scenario)

@@ -1,15 +1,16 @@
 """Bug: The directory of a job that resumes a run lacks the outputs of the stopped job.
 
-Trigger: the script names its directory after a variable, which differs between the jobs. A third job resumes the
-finished run, and must leave those results alone. Control: the first two jobs have the same name.
+Trigger: the script names its directory after a variable, which differs between the jobs. Such a job must stop and
+leave the files alone, also after the run has finished. Control: no job has another name before that.
 """
 
 import os
 import signal
 from pathlib import Path
 
-from harness.comparison import run_program, run_reference_program
+from harness.comparison import Result, run_program, run_reference_program
 from harness.processes import Process, require
+from harness.refusals import check_directory_refusal
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.trees import describe_difference, read_tree
 from harness.verdict import Verdict
@@ -29,17 +30,22 @@ def check_results(scenario: Scenario) -> Verdict:
 
     os.environ["JOB"] = "second"
     expected = read_results(run_reference_program(scenario, command).directory)
-    os.environ["JOB"] = "second" if scenario.is_control else "first"
     result = run_program(scenario, command, OPTIONS, None, stop_run, 60)
     require(result.status == 143, f"the stopped run ended with status {result.status}")
-    for name in "second", "second", "third":
+
+    def resume_run(name: str, previous: Result) -> Result:
         os.environ["JOB"] = name
-        result = run_program(scenario, command, f"{OPTIONS} --resume", timeout_seconds=60, previous=result)
+        return run_program(scenario, command, f"{OPTIONS} --resume", timeout_seconds=60, previous=previous)
+
+    if not scenario.is_control and not (verdict := check_directory_refusal(resume_run("other", result), result))[0]:
+        return verdict
+    for _ in range(2):
+        result = resume_run("second", result)
         actual = read_results(result.directory)
         if (result.status, actual) != (0, expected):
-            break
-    description = f"status {result.status} and {describe_difference(expected, actual)} {result.error[-300:]}"
-    return (result.status, actual) == (0, expected), "status 0 and equal files", description
+            description = f"status {result.status} and {describe_difference(expected, actual)} {result.error[-300:]}"
+            return False, "status 0 and equal files", description
+    return check_directory_refusal(resume_run("third", result), result)
 
 
 run_scenario(check_results)

@@ -2,13 +2,14 @@
 
 Trigger: a job script runs the model in work-$(date +%H%M%S), and then renames that to results. The run is stopped and
 resumed. The repeated script enters a new directory, and the skipped launches count as written although their files
-are in the first one. The run ends with status 0 and no warning.
+are in the first one. The run ends with status 0 and no warning. It must stop instead.
 """
 
 import signal
 
 from harness.comparison import compare_results, run_program, run_reference_program
 from harness.processes import Process, require
+from harness.refusals import check_directory_refusal
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
 
@@ -35,7 +36,8 @@ def check_results(scenario: Scenario) -> Verdict:
     actual = run_program(scenario, command, OPTIONS, None, None if scenario.is_control else stop_run, 60)
     if not scenario.is_control:
         require(actual.status == 143, f"the stopped run ended with status {actual.status}")
-        actual = run_program(scenario, command, f"{OPTIONS} --resume", timeout_seconds=60, previous=actual)
+        resumed = run_program(scenario, command, f"{OPTIONS} --resume", timeout_seconds=60, previous=actual)
+        return check_directory_refusal(resumed, actual)
     return compare_results(expected, actual)
 
 

@@ -3,12 +3,13 @@
 Trigger: Two nodes run the model in a directory of `mktemp -d`, and the script passes "$directory"* to tar. The alias
 resolves in a path, but a listing has only the name of the first rank 0. So the pattern misses what `rm -r` removes.
 
-Control: One node, which needs no alias.
+The run must stop. Control: One node.
 """
 
 import tarfile
 
 from harness.comparison import run_program
+from harness.refusals import check_directory_refusal
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
 
@@ -24,6 +25,8 @@ rm -r "$directory" "$directory.log"
 def check_archive(scenario: Scenario) -> Verdict:
     command = ["bash", "-c", SCRIPT.format(model=f"{PYTHON} {scenario.copy_source('model.py')}")]
     result = run_program(scenario, command, f"--nodes {1 if scenario.is_control else 2}", timeout_seconds=15)
+    if not scenario.is_control:
+        return check_directory_refusal(result)
     with tarfile.open(result.directory / "results.tar") as archive:
         output_count = sum("/step_" in name for name in archive.getnames())
     return (

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "files/server/input_log.hpp"
+
+namespace reprise::files {
+
+/// Throws the ChangedInputError for the input `name`.
+[[noreturn]] void throw_changed_input(std::string_view name, std::string_view cause, bool is_declared = false);
+inline constexpr const char* added_file_cause = "it exists, and did not when the run first looked for it";
+
+/// Python lists the directories of its search path, and must find a module that the user has added.
+inline bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
+
+/// Compares the look-ups, symbolic links and listings of a recovery with the InputLog. A
+/// difference that the run has not caused throws ChangedInputError.
+class RepeatedInputs {
+ public:
+  RepeatedInputs(InputLog& log, VersionJournal& journal, const ViewRole& role, const std::string& working_directory,
+                 bool has_other_machines)
+      : log_(log),
+        journal_(journal),
+        role_(role),
+        working_directory_(working_directory),
+        has_other_machines_(has_other_machines) {}
+
+  void verify_lookup(const std::string& path, bool exists, std::uint64_t position);
+  /// Checkpoints do not record the look-ups of tasks.
+  void repeat_task_lookup(const FileState& file, const Caller& caller);
+  /// Code follows the original symbolic link `path`.
+  void repeat_link(const std::string& path, const std::string& target, Scope scope);
+  /// Removes the names that the first run of this listing lacked from `entries` and from its subset `original_names`.
+  /// With `is_in_journal`, all nodes that share the journal do the same. A directory that `holds_changes` stays.
+  void repeat_listing(const std::string& directory, const Caller& caller, bool is_in_journal,
+                      const std::function<bool(const std::string& name)>& holds_changes,
+                      InputLog::Names& original_names, std::map<std::string, FileKind>& entries);
+  /// A task uses `path`, of which this machine has no record. One of a failed machine may have used it before, so this
+  /// throws if the file has changed since the start of the agent.
+  void require_unchanged_input(const std::string& path, bool includes_content);
+  /// A task creates, changes or removes `file`.
+  void record_task_change(const FileState& file);
+  /// Throws, unless the run itself may have changed `path`.
+  void refuse_change(const std::string& path, std::string_view cause);
+
+ private:
+  [[nodiscard]] bool may_lack_logs() const { return has_other_machines_ && role_.epoch > 1; }
+  /// Whether `path` has been created or renamed during an earlier epoch, or, with `includes_content`, modified.
+  [[nodiscard]] bool has_changed(const std::string& path, bool includes_content) const;
+  /// Whether an earlier epoch has read a file in the directory of `path` that has the same extension.
+  bool resembles_input(const std::string& path);
+  bool is_changed_by_run(const std::string& path);
+
+  InputLog& log_;
+  VersionJournal& journal_;
+  const ViewRole& role_;
+  const std::string& working_directory_;
+  const bool has_other_machines_;
+  std::map<std::pair<std::string, std::uint64_t>, std::size_t> listing_counts_;  ///< By directory and position.
+  std::uint64_t task_file_count_ = 0;
+};
+
+}  // namespace reprise::files
