@@ -6,26 +6,24 @@ The baseline is the same run on one worker.
 Control: Both runs have one worker.
 """
 
-import time
-
-from harness.processes import require
+from harness.costs import FILE_SERVER_CALLS, count_system_calls
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
+
+MAX_ADDED_REQUEST_COUNT = 10_000  # For 640,000 reads.
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
     command: list[object] = [scenario.build_program("kept_table_model.cpp"), "rewrite", "20", "4000"]
-    start_time = time.monotonic()
-    expected = scenario.complete_run("--nodes 1 --workers 1", command, scenario.create_directory("baseline"))
-    require(expected.status == 0, f"the baseline ended with status {expected.status}")
-    baseline_seconds = time.monotonic() - start_time
+    scenario.enter_directory("baseline")
+    baseline_count, expected = count_system_calls(scenario, FILE_SERVER_CALLS, "--nodes 1 --workers 1", command)
+    scenario.enter_directory("work")
     options = f"--nodes 1 --workers {1 if scenario.is_control else 4}"
-    actual = scenario.complete_run(options, command, scenario.create_directory("work"))
-    seconds = time.monotonic() - start_time - baseline_seconds
+    count, actual = count_system_calls(scenario, FILE_SERVER_CALLS, options, command)
     return (
-        actual.result == expected.result and seconds < 4 * baseline_seconds + 5,
-        f"the baseline's result in about {baseline_seconds:.1f} s",
-        f"{actual.describe_result()} in {seconds:.1f} s",
+        actual == expected and count < baseline_count + MAX_ADDED_REQUEST_COUNT,
+        f"the baseline's result with about {baseline_count} requests",
+        f"{actual} with {count}",
     )
 
 

@@ -7,27 +7,25 @@ Control: Both runs have that setting.
 """
 
 import os
-import time
 
-from harness.comparison import run_program
-from harness.processes import require
+from harness.costs import FILE_SERVER_CALLS, count_system_calls
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
+MAX_ADDED_REQUEST_COUNT = 1000  # The bug makes a request in each task.
 
-def measure_run(scenario: Scenario, command: list[object], direct_paths: str) -> float:
+
+def count_requests(scenario: Scenario, command: list[object], name: str, direct_paths: str) -> int:
     os.environ["REPRISE_DIRECT_PATHS"] = direct_paths
-    start_time = time.monotonic()
-    result = run_program(scenario, command, "--nodes 1", timeout_seconds=120)
-    require(result.status == 0, f"the run ended with status {result.status}")
-    return time.monotonic() - start_time
+    scenario.enter_directory(name)
+    return count_system_calls(scenario, FILE_SERVER_CALLS, "--nodes 1 --workers 1", command)[0]
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
     command: list[object] = [scenario.build_program("kept_table_model.cpp"), "constant", "10000", "1"]
-    baseline_seconds = measure_run(scenario, command, "table.bin")
-    seconds = measure_run(scenario, command, "table.bin" if scenario.is_control else "")
-    return seconds < 2 * baseline_seconds + 1, f"about {baseline_seconds:.1f} s", f"{seconds:.1f} s"
+    baseline_count = count_requests(scenario, command, "baseline", "table.bin")
+    count = count_requests(scenario, command, "work", "table.bin" if scenario.is_control else "")
+    return count < baseline_count + MAX_ADDED_REQUEST_COUNT, f"about {baseline_count} requests", count
 
 
 run_scenario(check_scenario)

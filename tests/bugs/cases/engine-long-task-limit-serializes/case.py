@@ -4,22 +4,23 @@ Trigger: plain use, one node with 8 workers. Each step has 65 short tasks and on
 control runs tasks of 100 ms that are all adjacent in the stream.
 """
 
-import time
+import statistics
 
 from harness.processes import require
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-MAX_SECONDS = 14  # 16 tasks of 1.5 s take 3 s on 8 workers, and 24 s one after another. The control takes 5 s.
+MIN_CONCURRENCY = 2
 
 
-def check_duration(scenario: Scenario) -> Verdict:
+def check_concurrency(scenario: Scenario) -> Verdict:
     command = [scenario.build_program("model.cpp"), "steps" if scenario.is_control else "diagnostic"]
-    start_time = time.monotonic()
     process = scenario.complete_run("--nodes 1 --workers 8", command, scenario.directory, 60)
-    seconds = time.monotonic() - start_time
     require(process.status == 0, process.describe_result())
-    return seconds < MAX_SECONDS, f"an end within {MAX_SECONDS} s", f"an end after {seconds:.1f} s"
+    counts = [int(line.split()[1]) for line in process.error.splitlines() if line.startswith("running ")]
+    require(len(counts) == (16 * 24 if scenario.is_control else 16), f"{len(counts)} long tasks have run")
+    concurrency = statistics.harmonic_mean(counts)
+    return concurrency >= MIN_CONCURRENCY, f"at least {MIN_CONCURRENCY} long tasks at once", f"{concurrency:.1f}"
 
 
-run_scenario(check_duration)
+run_scenario(check_concurrency)

@@ -4,19 +4,31 @@
 // Usage: model MODE
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <reprise/reprise.hpp>
 #include <string_view>
 
+std::atomic<int> running_count = 0;
+
+// Prints the number of long tasks that run halfway through this one.
+void run_long_task(int microseconds) {
+  ++running_count;
+  usleep(microseconds / 2);
+  std::fprintf(stderr, "running %d\n", running_count.load());
+  usleep(microseconds / 2);
+  --running_count;
+}
+
 void advance(reprise::ReadWrite<long> tile, int step, int microseconds) {
-  if (microseconds != 0) usleep(microseconds);
+  if (microseconds != 0) run_long_task(microseconds);
   tile[0] = tile[0] * 31 % 1000003 + step;
 }
 
 void copy_tile(reprise::Read<long> source, reprise::Write<long> target) { target[0] = source[0]; }
 
 void analyze(reprise::ReadWrite<long> snapshot) {
-  usleep(1500000);
+  run_long_task(1500000);
   snapshot[0] += 1;
 }
 

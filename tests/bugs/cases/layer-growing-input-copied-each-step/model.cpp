@@ -1,8 +1,7 @@
-// Appends the forcing of each step to one file. Prints the level and the duration in seconds.
+// Appends the forcing of each step to one file. Prints the level.
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <cstdio>
 #include <reprise/reprise.hpp>
 #include <string>
@@ -20,7 +19,6 @@ int main(int, char** arguments) {
   reprise::Runtime runtime;
   const auto tiles = runtime.create_partition(2, 2);
   const auto level = runtime.create_field<long>("level", tiles);
-  const auto start_time = std::chrono::steady_clock::now();
   const std::vector<long> record(1 << 17, 1);
   for (int step = 0; step < 200; ++step) {
     const int file_index = is_control ? step : 0;
@@ -30,7 +28,5 @@ int main(int, char** arguments) {
     runtime.launch_index<add_forcing>(2, level[tiles], file_index, is_control ? 0 : long{step} << 20);
     runtime.read(level[tiles.get_whole()]);
   }
-  const long result = runtime.read(level[tiles[0]])[0];
-  std::printf("%ld %.2f\n", result,
-              std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  std::printf("%ld\n", runtime.read(level[tiles[0]])[0]);
 }

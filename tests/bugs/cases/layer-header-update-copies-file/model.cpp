@@ -1,8 +1,7 @@
-// Keeps the record count in the header of a history file. Prints the level and the duration in seconds.
+// Keeps the record count in the header of a history file. Prints the level.
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <cstdio>
 #include <reprise/reprise.hpp>
 #include <string>
@@ -15,7 +14,6 @@ int main(int, char** arguments) {
   reprise::Runtime runtime;
   const auto tiles = runtime.create_partition(2, 2);
   const auto level = runtime.create_field<long>("level", tiles);
-  const auto start_time = std::chrono::steady_clock::now();
   const std::vector<char> record(256 << 10, 'x');
   std::FILE* history = std::fopen("history.dat", "w");
   for (int step = 0; step < 200; ++step) {
@@ -33,7 +31,5 @@ int main(int, char** arguments) {
     if (step % 20 == 0) runtime.read(level[tiles.get_whole()]);
   }
   std::fclose(history);
-  const long result = runtime.read(level[tiles[0]])[0];
-  std::printf("%ld %.2f\n", result,
-              std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  std::printf("%ld\n", runtime.read(level[tiles[0]])[0]);
 }

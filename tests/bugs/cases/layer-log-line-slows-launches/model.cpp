@@ -1,8 +1,7 @@
-// Logs each step. Prints the level and the duration in seconds.
+// Logs each step. Prints the level.
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <cstdio>
 #include <reprise/reprise.hpp>
 #include <string>
@@ -15,7 +14,6 @@ int main(int, char** arguments) {
   reprise::Runtime runtime;
   const auto tiles = runtime.create_partition(2, 2);
   const auto level = runtime.create_field<long>("level", tiles);
-  const auto start_time = std::chrono::steady_clock::now();
   std::FILE* log = std::fopen("model.log", "w");
   for (int step = 0; step < 300000; ++step) {
     runtime.launch_index<advance_level>(2, level[tiles]);
@@ -28,7 +26,5 @@ int main(int, char** arguments) {
     }
   }
   std::fclose(log);
-  const long result = runtime.read(level[tiles[0]])[0];
-  std::printf("%ld %.2f\n", result,
-              std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  std::printf("%ld\n", runtime.read(level[tiles[0]])[0]);
 }

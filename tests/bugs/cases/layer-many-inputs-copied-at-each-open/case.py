@@ -6,18 +6,19 @@ of each.
 Control: There are 60 files.
 """
 
+from harness.costs import count_written_mebibytes
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-MAX_DURATION_SECONDS = 4
+MAX_MEBIBYTES = 3 * 320  # Each of the 2 programs writes 160 MiB. A copy at each open adds 16,000 MiB.
 
 
-def check_duration(scenario: Scenario) -> Verdict:
+def check_written_bytes(scenario: Scenario) -> Verdict:
     command = [scenario.build_program("model.cpp"), "control" if scenario.is_control else "trigger"]
-    actual = scenario.complete_run("--nodes 2 --workers 1", command, scenario.create_directory("work"), 120)
-    words = actual.output.split()
-    is_right = actual.status == 0 and words[0] == "8000" and float(words[1]) < MAX_DURATION_SECONDS
-    return is_right, f"the level 8000 within {MAX_DURATION_SECONDS} s", actual.describe_result()
+    scenario.enter_directory("work")
+    mebibytes, output = count_written_mebibytes(scenario, "--nodes 2 --workers 1", command)
+    is_right = output == "8000\n" and mebibytes < MAX_MEBIBYTES
+    return is_right, f"the level 8000 and under {MAX_MEBIBYTES} MiB of writes", f"{output} and {mebibytes} MiB"
 
 
-run_scenario(check_duration)
+run_scenario(check_written_bytes)

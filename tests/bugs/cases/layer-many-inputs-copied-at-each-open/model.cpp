@@ -1,8 +1,7 @@
-// Tasks read one value of each forcing file in each step. Prints the level and the duration in seconds.
+// Tasks read one value of each forcing file in each step. Prints the level.
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <cstdio>
 #include <reprise/reprise.hpp>
 #include <string>
@@ -20,7 +19,6 @@ int main(int, char** arguments) {
   reprise::Runtime runtime;
   const auto tiles = runtime.create_partition(2, 2);
   const auto level = runtime.create_field<long>("level", tiles);
-  const auto start_time = std::chrono::steady_clock::now();
   const int file_count = is_control ? 60 : 80;
   const std::vector<long> values(1 << 18, 1);
   for (int file_index = 0; file_index < file_count; ++file_index) {
@@ -30,7 +28,5 @@ int main(int, char** arguments) {
   }
   for (int index = 0; index < 8000; ++index)
     runtime.launch<add_forcing>(level[tiles[0]], index % file_count, index / file_count * 8L);
-  const long result = runtime.read(level[tiles[0]])[0];
-  std::printf("%ld %.2f\n", result,
-              std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  std::printf("%ld\n", runtime.read(level[tiles[0]])[0]);
 }
