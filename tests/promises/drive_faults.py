@@ -14,13 +14,14 @@ from pathlib import Path
 
 from check_record import check_directories
 from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, Deployment, send_signal, wait_until
-from feature_counts import FEATURES
+from feature_counts import FEATURES, STEPS_BETWEEN_WAITS
 from observe_command import list_handovers
 
 EXIT_STATUS_SKIPPED = 77
 FAILURE_TIMEOUT_SECONDS = 1
 # The recorder waits for an acknowledgement every 40 steps, so at least one follows each recovery.
 STEPS_BETWEEN_FAULTS = 50
+DEMOTION_STEP_COUNT = 5 * STEPS_BETWEEN_FAULTS
 
 
 class FaultInjector:
@@ -73,6 +74,18 @@ class FaultInjector:
         if not wait_until(lambda: any(map(list_handovers, deployment.directory.glob("record-*/*.stderr"))),
                           STALL_TIMEOUT_SECONDS):
             raise TimeoutError(f"node 1 did not rejoin within {STALL_TIMEOUT_SECONDS} s")
+
+    def cause_demotion(self, first_step: int) -> None:
+        """Causes two recoveries: the first demotes the other programs, and the second makes them active again.
+
+        A program is not demoted if it has called collect_statistics since the checkpoint, which may be so at every
+        other fault. The recorder must not call it from `first_step` on.
+        """
+        self.deployment.wait_for_step(first_step + STEPS_BETWEEN_FAULTS)
+        self.kill_program_without_standby()
+        # A checkpoint must pass the demoted programs, which may be ahead of the recorded step.
+        self.deployment.wait_for_step(self.deployment.get_step() + STEPS_BETWEEN_WAITS + STEPS_BETWEEN_FAULTS)
+        self.kill_program_without_standby()
 
     def pause_program(self) -> None:
         self.pause_processes(self.deployment.list_programs(self.choose_node()))
@@ -173,7 +186,9 @@ def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None
     if "handovers" in list_required_features(options):
         first_faults.append(injector.cause_handover)
     step_count += len(first_faults) * STEPS_BETWEEN_FAULTS
-    deployment.recorder_options += ["--steps", str(step_count)]
+    needs_demotion = "demotions" in list_required_features(options)
+    total_step_count = step_count + (DEMOTION_STEP_COUNT if needs_demotion else 0)
+    deployment.recorder_options += ["--steps", str(total_step_count), "--statistics-steps", str(step_count)]
     deployment.start_all_commands()
     for fault in itertools.chain(first_faults, (fault for _ in itertools.count() for fault in injector.list_faults())):
         if deployment.get_step() > step_count - 5 * STEPS_BETWEEN_FAULTS:
@@ -181,7 +196,9 @@ def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None
         deployment.wait_for_step(deployment.get_step() + STEPS_BETWEEN_FAULTS + injector.random.randrange(10))
         print(f"{time.strftime('%T')} step {deployment.get_step()}: {fault.__name__}", flush=True)
         fault()
-    deployment.wait_for_step(step_count - 20)
+    if needs_demotion:
+        injector.cause_demotion(step_count)
+    deployment.wait_for_step(total_step_count - 20)
     if not wait_until(deployment.has_finished, STALL_TIMEOUT_SECONDS):
         raise TimeoutError(f"no command exited with status 0 within {STALL_TIMEOUT_SECONDS} s of the last steps")
     for observer in deployment.observers.values():

@@ -20,6 +20,7 @@ struct Options {
   std::string record_directory;
   std::size_t tile_count = 16;
   std::uint64_t step_count = 1000;
+  std::uint64_t statistics_step_count = UINT64_MAX;
   std::uint64_t seed = 1;
   std::uint64_t task_microseconds = 500;
   bool has_loop_state = false;
@@ -143,7 +144,7 @@ class Recorder {
       calls_ = values_ = Json::array();
       issue_step(step);
       environment_.log.append_event({"step", step, calls_, values_});
-      if (step % 50 == 49) {
+      if (step % 50 == 49 && step < options_.statistics_step_count) {
         const reprise::Statistics statistics = runtime_.collect_statistics();
         environment_.log.append_event({"statistics", statistics.tasks_replayed, statistics.mismatch_count});
       }
@@ -368,6 +369,7 @@ int run_recorder(int argument_count, char** arguments) {
       ->required();
   app.add_option("--tiles", options.tile_count)->check(CLI::Range(4, 100000))->capture_default_str();
   app.add_option("--steps", options.step_count)->capture_default_str();
+  app.add_option("--statistics-steps", options.statistics_step_count, "Later steps do not call collect_statistics");
   app.add_option("--seed", options.seed)->capture_default_str();
   app.add_option("--task-us", options.task_microseconds, "Mean sleep of a task")->capture_default_str();
   app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
