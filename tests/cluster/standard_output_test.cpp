@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
+#include "checkpoint/agent_state_file.hpp"
 #include "cluster/run_observer.hpp"
 
 namespace reprise::testing {
@@ -32,13 +33,19 @@ class StandardOutput : public ::testing::TestWithParam<std::string> {
     return command;
   }
 
+  [[nodiscard]] int read_saved_line_count() const {
+    const auto state = storage::read_node_state_file(get_system_disk(), directory / "run/node-0");
+    return state ? nlohmann::json::from_msgpack(*state).at("printed_line_count").get<int>() : 0;
+  }
+
   /// Interrupts a run after it has printed 300 lines. Its checkpoints follow the lines 0 and 200.
   void interrupt_after_checkpoints() {
     write_file(directory / "fail", "");
     BackgroundCommand run(
         create_command({"--keep-checkpoints", "5", "--checkpoint-interval", "0"}, {"400", "200", "pause"}));
     ASSERT_TRUE(wait_until([&] { return std::ranges::count(run.read_standard_output(), '\n') == 300; }));
-    std::this_thread::sleep_for(std::chrono::seconds(1));  // `reprise node` saves the count at its next tick.
+    // `reprise node` saves the count at its next tick.
+    ASSERT_TRUE(GetParam() == "run" || wait_until([&] { return read_saved_line_count() == 300; }));
     kill(run.get_pid(), SIGINT);
     ASSERT_EQ(run.wait().exit_status, 128 + SIGINT);
     remove(directory / "fail");

@@ -7,7 +7,8 @@ foreach(name semantics min_max exact_value ghost_cell declaration random_chain i
 endforeach()
 set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
 # These measure resident memory, which the sanitizers distort.
-reprise_add_test(runtime_long_stream_test SOURCES long_stream_test.cpp LIBRARIES runtime_test_harness PROCESSORS 2)
+reprise_add_test(runtime_long_stream_test SOURCES long_stream_test.cpp LIBRARIES runtime_test_harness
+                 PROCESSORS 2 COST 30)
 reprise_add_test(runtime_large_value_test SOURCES large_value_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
 add_executable(memory_program memory_program.cpp)
 target_link_libraries(memory_program PRIVATE reprise::reprise)

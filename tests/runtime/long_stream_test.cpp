@@ -130,7 +130,7 @@ TEST(LongStream, NewPatternEveryFewHundredSteps) {
   expect_replayed_fraction(check_constant_memory(create_small_cache_config(), 60'000, issue_step), 0.9);
 }
 
-TEST(LongStream, NeverRepeatingShortLivedSubsets) {
+void check_never_repeating_subsets(bool is_placement_static) {
   const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
     std::vector<std::size_t> indices(6);
     for (std::size_t index = 0; index < indices.size(); ++index)
@@ -142,11 +142,14 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
   };
   // A key takes a few bytes until 2^16 keys are recycled together, so memory is level only after that many steps.
   ClusterConfig config = create_small_cache_config();
-  check_constant_memory(config, 3 << 18, issue_step, true);
-  // A migration can free 26 MiB, which would hide a leak.
-  config.options.is_placement_static = true;
+  config.options.is_placement_static = is_placement_static;
   check_constant_memory(config, 3 << 18, issue_step, true);
 }
+
+TEST(LongStream, NeverRepeatingShortLivedSubsets) { check_never_repeating_subsets(false); }
+
+// A migration can free 26 MiB, which would hide a leak.
+TEST(LongStream, NeverRepeatingShortLivedSubsetsWithStaticPlacement) { check_never_repeating_subsets(true); }
 
 TEST(LongStream, NeverRepeatingRemoteRangesOfWideElements) {
   using Column = std::array<Word, 512>;

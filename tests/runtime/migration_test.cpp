@@ -228,19 +228,41 @@ TEST(Migration, ReachesANodeThatWaitsForNoOther) {
   EXPECT_GT(result.nodes[1].report.tasks_replayed, 15'000U);
 }
 
+/// Advances by 1 ms for each counted task, and by a hundredth of the real time, for the runtime's timers.
+struct TaskClock final : Clock {
+  Duration get_time() override {
+    return get_system_clock().get_time() / 100 + std::chrono::milliseconds(task_count.load());
+  }
+  void sleep_for(Duration duration) override { get_system_clock().sleep_for(duration); }
+
+  std::atomic<int> task_count = 0;
+};
+
 TEST(Migration, DurationLeavesOutTheWaitOfANodeThatIsAhead) {
   bool is_due = false;
+  TaskClock clock;
   ClusterConfig config = create_config(2);
-  config.task_duration = std::chrono::milliseconds(1);
   add_migration(config, {1}, is_due);
+  config.configure_node = [&clock, set_migration = config.configure_node](NodeContext& context) {
+    set_migration(context);
+    context.clock = &clock;
+  };
+  static thread_local TaskClock* old_home_clock = nullptr;  // A node with one worker runs tasks on its own thread.
+  constexpr auto run_task = [](ReadWrite<Word> /*tile*/) {
+    if (old_home_clock == nullptr) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    ++old_home_clock->task_count;
+  };
   const ClusterResult result = run_cluster(config, [&](Node& node) {
     const Partition tiles = node.runtime.create_partition(1, 1);
     const auto field = node.runtime.create_field<Word>("field", tiles);
+    if (node.index == 0) old_home_clock = &clock;
     for (int step = 0; step < 2500; ++step) {
       if (node.index == 0 && step == 1000) is_due = true;
-      node.runtime.launch<update_tile>(field[tiles[0]], node.create_id());
+      node.runtime.launch<run_task>(field[tiles[0]]);
     }
   });
+  ASSERT_GE(clock.task_count, 1000);
   ASSERT_EQ(result.nodes[0].report.migrations.count, 1U);
   EXPECT_LT(result.nodes[0].report.migrations.duration, std::chrono::milliseconds(300));
 }
