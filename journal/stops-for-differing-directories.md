@@ -37,3 +37,6 @@ opens a file in the same way for an append; and when an extension removes a stor
 
 Case: takeovers-renamed-summary-is-replaced. Of 17 variants, 15 were exact after [the fix for renamed inputs](bug-versions-takeover-loses-renamed-input.md). In the others, the original was still
 at its path when the new rank 0 restored a store there, or when the output stayed on another machine. It is now removed once the journal has it.
+
+A further variant lost data (takeovers-local-output-replaces-renamed-summary). Under `--output-location local`, a task overwrote its own machine's copy of the original, which only rank 0 had renamed.
+The takeover then gave the new content the old name. Such a machine now keeps the original in its own journal. Recording the renamed file as an input was rejected, since it refuses machines that lack it.

@@ -27,6 +27,23 @@ bool is_later_directory(FileView& view, const std::string& path) {
   return directory.is_directory() && view.list_directory(directory, internal_access).empty();
 }
 
+/// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
+/// it gets rank 0. No writer uses its journal, so the entry is of epoch 0.
+void keep_renamed_original(FileView& view, const std::string& path, const FileAttributes& original) {
+  const auto is_other_name = [&](const auto& entry) {
+    return entry.second.source == FileSource::original && entry.second.first_path == path;
+  };
+  if (view.role.has_rank_zero || original.kind != FileKind::regular ||
+      std::ranges::none_of(view.changes, is_other_name))
+    return;
+  view.journal.read_new_entries(path);
+  if (view.journal.get_writer_epoch() != 0 || view.journal.get_versions().contains(path)) return;
+  KeptVersion version{original, path, 0, 0, 0, true};
+  version.content_name = view.journal.keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
+  view.journal.add_version(version);
+  view.journal.prepare_sync()();
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path) {
@@ -46,6 +63,7 @@ void note_local_creation(FileView& view, const std::string& path, const std::str
   if (!staged.exists()) return;  // Another node of this machine has superseded it.
   const FileAttributes replaced = read_attributes(path);
   const std::optional<std::uint64_t> first_position = replaced.exists() ? find_creation_position(view, path) : position;
+  if (!first_position) keep_renamed_original(view, path, replaced);
   if (!first_position || (!replaced.exists() && !view.options.are_outputs_local)) return;
   view.journal.write_note(usage_note_name, 1);  // An extension of the run needs the link too.
   const Path link = get_creation_link(view, path);

@@ -1,5 +1,5 @@
 // The journal's directory holds:
-//   entries          MessagePack arrays, each after its size and checksum. Only the writer appends to it
+//   entries          MessagePack arrays, each after its size and checksum. Only the writer appends to it, if it has one
 //   content/NAME     kept files
 //   inodes/NUMBER    see get_inode_path()
 //   notes/NAME       symbolic links to numbers
@@ -289,11 +289,6 @@ void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   open_directory();
   std::error_code error;
   fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
-}
-
-void VersionJournal::remove_note(const std::string& name) {
-  open_directory();
-  unlink((directory_ / "notes" / name).c_str());
 }
 
 void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_success_note_name(epoch), 1); }
@@ -654,7 +649,9 @@ std::optional<std::uint64_t> VersionJournal::count_links_without_last_content(co
 
 std::string VersionJournal::keep_content(const std::string& location, const std::string& path,
                                          KeepingMethod method) try {
-  std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
+  // Several processes may add entries of epoch 0.
+  std::string name =
+      fmt::format("{}-{}", claimed_epoch_, claimed_epoch_ != 0 ? ++content_count_ : std::random_device()());
   const Path content_path = directory_ / "content" / name;
   if (method != KeepingMethod::copy) {
     const Path note_path = directory_ / "notes" / last_content_note_name;

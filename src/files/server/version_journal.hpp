@@ -122,7 +122,6 @@ class VersionJournal {
   // Any process may write a note. The first value of a name stays.
   void write_note(const std::string& name, std::uint64_t value);
   std::optional<std::uint64_t> read_note(const std::string& name);
-  void remove_note(const std::string& name);
   /// The run has succeeded in `epoch`, so the files that it has left are results.
   void record_success(std::uint64_t epoch);
   bool has_succeeded(std::uint64_t epoch);
