@@ -4,7 +4,7 @@ target_sources(fuzz_targets INTERFACE ../coastal/leak_suppressions.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC reprise_commands reprise_file_server coastal_mesh coastal_io)
 
-reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize TIMEOUT 900)
+reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize TIMEOUT 900 COST 110)
 
 # Needs Clang. run-fuzzers.sh builds it.
 if(CMAKE_CXX_FLAGS_SANITIZE MATCHES "fuzzer-no-link")

@@ -2,10 +2,13 @@ add_library(runtime_test_harness STATIC harness.cpp memory_checkpoints.cpp scrip
 target_include_directories(runtime_test_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(runtime_test_harness PUBLIC reprise reprise_internal GTest::gmock)
 
-foreach(name semantics min_max exact_value ghost_cell declaration random_chain index_set migration misuse predicate history stream_shape tracing divergence random_program resume write_version output messaging boundary checkpoint_delay)
+foreach(name semantics min_max exact_value ghost_cell declaration index_set misuse predicate history stream_shape divergence output messaging boundary checkpoint_delay)
   reprise_add_test(runtime_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
 endforeach()
-set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
+foreach(name random_program random_chain tracing resume migration write_version)
+  reprise_add_test(runtime_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness LABEL sanitize COST 50)
+endforeach()
+set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math SKIP_PRECOMPILE_HEADERS ON)
 # These measure resident memory, which the sanitizers distort.
 reprise_add_test(runtime_long_stream_test SOURCES long_stream_test.cpp LIBRARIES runtime_test_harness
                  PROCESSORS 2 COST 30)
