@@ -90,7 +90,14 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   const MetadataStoreDriver::Result result = node_.metadata_store_driver.get_result();
   if (metadata_store_error_.empty() && !result.error.empty()) node_.log("waiting for etcd: " + result.error);
   metadata_store_error_ = result.error;
-  if (fatal_error_.empty() && (result.is_unusable || (result.is_overdue && state_.is_stopping))) {
+  if (result.contents && !result.is_unusable) node_.is_metadata_store_out_of_space = false;
+  const bool is_waiting_for_space = result.is_unusable && node_.is_metadata_store_out_of_space && !state_.is_stopping;
+  if (!std::exchange(is_waiting_for_space_, is_waiting_for_space) && is_waiting_for_space) {
+    node_.log(fmt::format("checkpoints are waiting for free space, because etcd needs 130 MB in {} on {}",
+                          node_.config.directory, node_.describe(node_.config.id)));
+  }
+  if (fatal_error_.empty() && !is_waiting_for_space &&
+      (result.is_unusable || (result.is_overdue && state_.is_stopping))) {
     const std::string& member_error = node_.get_metadata_store_member_error();
     fatal_error_ = "cannot use etcd: " + (member_error.empty() ? result.error : member_error);
   }

@@ -44,6 +44,7 @@ class CheckpointCommitter {
   const EpochState& state_ = member_.get_state();
   Duration start_time_;
   bool is_metadata_store_bypassed_ = false;
+  bool is_waiting_for_space_ = false;  ///< For the metadata store.
   bool is_shared_directory_verified_ = false;
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.

@@ -53,6 +53,8 @@ class MetadataStoreProcess {
   virtual bool is_running() = 0;
   /// What it has reported before it exited by itself. Empty otherwise.
   virtual std::string read_exit_error() { return ""; }
+  /// Whether its disk has too little space for a member.
+  virtual bool is_out_of_space() { return false; }
 };
 
 /// A request to the metadata store has failed or timed out. It may still take effect.
@@ -109,6 +111,7 @@ class Host {
   virtual void set_wake_function(std::function<void()> wake) = 0;
   virtual std::unique_ptr<Program> start_program(const ProgramConfig& config) = 0;
   /// Starts `member` with no data. A founder forms a new cluster; any other member joins the rest of `members`.
+  /// Throws std::system_error.
   virtual std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
       const MetadataStoreMember& member, const std::vector<MetadataStoreMember>& members) = 0;
   /// Called on a background thread. The result sends requests to the members on `nodes`, or to the site's endpoints.

@@ -14,6 +14,8 @@ constexpr std::size_t max_member_count = 5;
 constexpr Duration retry_interval = std::chrono::milliseconds(25);
 /// If none of this many founders in a row serves a request, etcd cannot start. The last one runs on this node.
 constexpr std::size_t max_founder_count = 4;
+/// Between further founders, as while the run waits for disk space.
+constexpr Duration founder_retry_interval = std::chrono::seconds(1);
 constexpr Duration min_overdue_time = std::chrono::seconds(15);
 /// How long a run continues without checkpoints, once the store has worked.
 constexpr Duration max_outage_time = std::chrono::minutes(5);
@@ -135,7 +137,9 @@ bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
   const bool is_managing = !goal.hosts.empty() && !config_.is_metadata_store_external;
   const bool is_timed_out = platform_.get_clock().get_time() - success_time_ > outage_timeout_;
   if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {
-    found_cluster(goal, result, is_timed_out);
+    if (founder_count_ <= max_founder_count ||
+        platform_.get_clock().get_time() - success_time_ > founder_retry_interval)
+      found_cluster(goal, result, is_timed_out);
     return false;
   }
 

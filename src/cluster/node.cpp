@@ -8,6 +8,7 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/release_marker.hpp"
+#include "checkpoint/temporary_files.hpp"
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/other_runs.hpp"
 
@@ -125,12 +126,19 @@ void Node::apply_metadata_store_config(const MetadataStoreConfig& new_metadata_s
   if (member == metadata_store_.members.end() || member->incarnation != incarnation) return;
   metadata_store_member_name_ = member->name;
   if (member->is_voter && !(member->is_founder && metadata_store_.members.size() == 1)) return;
-  metadata_store_process_ = host.start_metadata_store_member(*member, metadata_store_.members);
+  try {
+    metadata_store_process_ = host.start_metadata_store_member(*member, metadata_store_.members);
+  } catch (const std::system_error& error) {
+    is_metadata_store_out_of_space = storage::is_out_of_space(error);
+    if (std::exchange(metadata_store_member_error_, error.what()) != error.what())
+      log("cannot start etcd: " + metadata_store_member_error_);
+  }
 }
 
 void Node::check_metadata_store_member() {
   if (!metadata_store_process_ || metadata_store_process_->is_running()) return;
   metadata_store_member_error_ = metadata_store_process_->read_exit_error();
+  is_metadata_store_out_of_space = metadata_store_process_->is_out_of_space();
   metadata_store_process_.reset();
 }
 

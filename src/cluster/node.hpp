@@ -46,7 +46,7 @@ class Node {
   void check_metadata_store_member();
   [[nodiscard]] const MetadataStoreConfig& get_metadata_store_config() const { return metadata_store_; }
   [[nodiscard]] bool is_metadata_store_member_running() const { return metadata_store_process_ != nullptr; }
-  /// Why the last member on this node exited by itself. Empty if it did not.
+  /// Why the last member on this node did not start, or exited by itself. Otherwise empty.
   [[nodiscard]] const std::string& get_metadata_store_member_error() const { return metadata_store_member_error_; }
   /// The name of the member that this node should run but does not.
   [[nodiscard]] std::optional<std::string> get_failed_metadata_store_member() const;
@@ -71,6 +71,8 @@ class Node {
   std::optional<Duration> pause_end_time;   ///< When this agent last continued after a pause that counts as a failure.
   PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
+  /// The last member of the metadata store on this node has failed for lack of space, and no store has answered since.
+  bool is_metadata_store_out_of_space = false;
   /// This node's neighbours when it was last an active node, until they answer. A cut may have cost it that role.
   std::set<NodeId> former_neighbours;
   Peers peers;

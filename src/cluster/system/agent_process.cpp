@@ -101,12 +101,7 @@ class SystemHost final : public Host {
 
   std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
       const MetadataStoreMember& member, const std::vector<MetadataStoreMember>& members) override {
-    try {
-      return start_etcd(config_.agent, member, members, create_tls_files());
-    } catch (const std::system_error& error) {
-      emit_event(LogMessage{std::string("cannot start etcd: ") + error.what()});
-      return nullptr;
-    }
+    return start_etcd(config_.agent, member, members, create_tls_files());
   }
 
   std::unique_ptr<MetadataStore> connect_metadata_store(const std::string& run_id,

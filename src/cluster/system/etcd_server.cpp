@@ -18,6 +18,8 @@ namespace reprise::cluster {
 namespace {
 
 constexpr const char* data_directory_name = "etcd";
+/// etcd allocates two segments of its write-ahead log at the start, and a small database.
+constexpr std::uintmax_t min_free_bytes = 130'000'000;
 
 std::vector<std::string> create_arguments(const AgentConfig& config, const MetadataStoreMember& member,
                                           const std::vector<MetadataStoreMember>& members, const TlsFiles& tls) {
@@ -185,6 +187,16 @@ class EtcdProcess final : public MetadataStoreProcess {
     return fmt::format("it ended with {} {}: {} (see {})", exit.signal_number != 0 ? "signal" : "status",
                        exit.signal_number != 0 ? exit.signal_number : exit.exit_status, find_log_error(log_path_),
                        log_path_.string());
+  }
+
+  bool is_out_of_space() override {
+    std::error_code ignored;
+    if (std::filesystem::space(data_directory_.parent_path(), ignored).available < min_free_bytes) return true;
+    // A quota does not show in the free space, and may leave no room for the log either.
+    const std::string error = find_log_error(log_path_);
+    if (error.find("no space left on device") != std::string::npos || error.find("disk quota") != std::string::npos)
+      return true;
+    return error.empty() && !(std::ofstream(log_path_, std::ios::app) << '\n' << std::flush);
   }
 
  private:
