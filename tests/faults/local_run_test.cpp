@@ -232,8 +232,10 @@ TEST(LocalRun, WaitsAndSaysSoIfAllCopiesAreLost) {
   for (int node = 0; node < 4; ++node)
     rename(run.get_node_directory(node) / "checkpoints", run.get_path(std::to_string(node)));
   run.resume(four_nodes);
-  const Json status = run.wait_for(
-      [](const Json& current) { return is_running(current) && !current["message"].get<std::string>().empty(); });
+  const Json status = run.wait_for([](const Json& current) {
+    return current["message"].get<std::string>().find("no running node has an intact copy") != std::string::npos;
+  });
+  EXPECT_EQ(status["state"], "recovering");
   EXPECT_THAT(status["message"].get<std::string>(), HasSubstr("waiting"));
   run.kill_all();
   for (int node = 0; node < 4; ++node) {
