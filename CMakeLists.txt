@@ -61,8 +61,6 @@ target_include_directories(reprise_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/
 target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt nlohmann_json::nlohmann_json
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash PkgConfig::libdw OpenSSL::SSL)
 
-include(cmake/precompiled_headers.cmake)
-
 # Everything that runs inside a program's process.
 set(reprise_directories platform encoding identity files network checkpoint output zarr data placement balancing analysis
                         tracing diagnostics stream messaging execution engine supervision runtime)
@@ -119,8 +117,7 @@ foreach(directory ${reprise_subdirectories})
     add_subdirectory(${directory})
   endif()
 endforeach()
-reprise_precompile_headers(library reprise_objects reprise_file_server reprise_cluster reprise_cluster_system reprise_explain
-                           reprise_commands)
+include(cmake/unity_build.cmake)
 include(cmake/install.cmake)
 if(REPRISE_BUILD_TESTS)
   file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

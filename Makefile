@@ -52,7 +52,7 @@ build-tsan: SANITIZERS = thread
 build-tsan: OPTIMIZATION = -O1
 build-asan build-tsan: test-packages
 	$(CONFIGURE) -B $@ -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='$(OPTIMIZATION) -D_GLIBCXX_ASSERTIONS' \
-	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF
+	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF -DREPRISE_UNITY_BUILD=ON
 	$(STAGE) $(IN_BACKGROUND) ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
 
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
@@ -93,7 +93,7 @@ lint-harness: lint-packages
 	@$(STAGE) mypy --strict --cache-dir .mypy_cache/harness $(BUG_HARNESS_FILES)
 
 lint-tidy: lint-packages
-	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_PRECOMPILE_HEADERS=OFF
+	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
 	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint '\.(c|cpp)$$'
 
 lint-packages:

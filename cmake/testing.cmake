@@ -32,7 +32,6 @@ function(reprise_add_test name)
   target_compile_definitions(${name} PRIVATE REPRISE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                              REPRISE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
   target_link_libraries(${name} PRIVATE reprise_internal GTest::gmock GTest::gtest_main ${TEST_LIBRARIES})
-  reprise_precompile_headers(test ${name})
   add_dependencies(${name} isolate_test ${TEST_DEPENDS})
   if(NOT TARGET ${TEST_LABEL}_tests)
     add_custom_target(${TEST_LABEL}_tests)

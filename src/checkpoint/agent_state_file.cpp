@@ -11,9 +11,9 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::string_view format_name = "reprise-agent-state";
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t state_format_version = 1;
 
-std::uint64_t compute_checksum(std::string_view body, std::uint32_t version) {
+std::uint64_t compute_state_checksum(std::string_view body, std::uint32_t version) {
   return XXH3_64bits_withSeed(body.data(), body.size(), version);
 }
 
@@ -33,10 +33,10 @@ std::optional<std::string> read_state_file(Disk& disk, const Path& path) {
   std::uint64_t checksum = 0;
   if (!(std::istringstream(text.substr(0, newline)) >> name >> version >> size >> checksum)) return std::nullopt;
   const std::string_view body = std::string_view(text).substr(newline + 1, size);
-  if (name != format_name || checksum != compute_checksum(body, version)) return std::nullopt;
-  if (version != format_version) {
+  if (name != format_name || checksum != compute_state_checksum(body, version)) return std::nullopt;
+  if (version != state_format_version) {
     throw Error(fmt::format("{} has format version {}, but this release reads only version {}", path.string(), version,
-                            format_version));
+                            state_format_version));
   }
   return std::string(body);
 }
@@ -48,8 +48,8 @@ std::optional<std::string> read_state_file(Disk& disk, const Path& path) {
 }  // namespace
 
 std::string format_state_file(std::string_view body) {
-  return fmt::format("{} {} {} {}\n{}", format_name, format_version, body.size(),
-                     compute_checksum(body, format_version), body);
+  return fmt::format("{} {} {} {}\n{}", format_name, state_format_version, body.size(),
+                     compute_state_checksum(body, state_format_version), body);
 }
 
 std::optional<std::string> read_node_state_file(Disk& disk, const Path& node_directory) {

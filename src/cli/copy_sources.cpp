@@ -10,6 +10,7 @@
 #include "checkpoint/release_marker.hpp"
 #include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
+#include "cli/launcher.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
@@ -24,8 +25,6 @@ namespace {
 using namespace storage;
 
 constexpr Duration reconnection_delay = std::chrono::milliseconds(100);
-
-Duration get_time() { return get_system_clock().get_time(); }
 
 std::vector<std::uint32_t> read_directory_modes(std::span<const std::string> paths) {
   std::vector<std::uint32_t> modes;

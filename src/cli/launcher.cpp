@@ -19,12 +19,8 @@
 namespace reprise::cli {
 namespace {
 
-constexpr Duration exit_timeout = std::chrono::seconds(2);
-constexpr Duration stable_lifetime = std::chrono::seconds(10);
 constexpr Duration first_restart_delay = std::chrono::milliseconds(50);
 constexpr std::uint32_t max_early_error_count = 8;
-
-Duration get_time() { return get_system_clock().get_time(); }
 
 struct AgentSlot {
   Descriptor channel;

@@ -12,6 +12,13 @@ namespace reprise::cli {
 /// is.
 inline constexpr std::string_view output_acknowledgement = "printed\n";
 
+/// The time that the other agents get to exit once the run has ended.
+inline constexpr Duration exit_timeout = std::chrono::seconds(2);
+/// An agent that ends after this time has not failed at its start.
+inline constexpr Duration stable_lifetime = std::chrono::seconds(10);
+
+inline Duration get_time() { return get_system_clock().get_time(); }
+
 /// How a launcher starts its agents.
 struct AgentStarter {
   std::size_t agent_count = 0;

@@ -17,10 +17,8 @@
 namespace reprise::cli {
 namespace {
 
-constexpr Duration exit_timeout = std::chrono::seconds(2);
 constexpr Duration disconnect_timeout = std::chrono::seconds(10);
 constexpr Duration setup_notice_delay = std::chrono::seconds(10);
-constexpr Duration stable_lifetime = std::chrono::seconds(10);
 constexpr Duration first_retry_delay = std::chrono::milliseconds(125);
 constexpr std::uint32_t max_retry_delay_exponent = 8;
 /// A busy sshd refuses connections at random, so one failure means little.
@@ -28,8 +26,6 @@ constexpr std::uint32_t max_failure_count = 5;
 /// For so long, a launcher that reaches none of its hosts may be the one that is cut off.
 constexpr Duration max_isolation_time = std::chrono::minutes(5);
 constexpr int poll_timeout_ms = 100;
-
-Duration get_time() { return get_system_clock().get_time(); }
 
 /// One ssh or srun process.
 struct Connection {

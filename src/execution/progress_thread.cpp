@@ -7,7 +7,7 @@ namespace reprise {
 namespace {
 
 /// Each sample preempts a worker for a few microseconds, and so does the handover at the end of a longer task.
-constexpr auto sample_interval = std::chrono::milliseconds(4);
+constexpr auto progress_check_interval = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -16,7 +16,7 @@ void ProgressThread::watch_leases(const std::stop_token& stop) {
   std::condition_variable_any condition;
   std::unique_lock lock(mutex);
   std::uint64_t previous_state = unleased_state;
-  while (!condition.wait_for(lock, stop, sample_interval, [&] { return stop.stop_requested(); })) {
+  while (!condition.wait_for(lock, stop, progress_check_interval, [&] { return stop.stop_requested(); })) {
     std::uint64_t state = state_.load();
     if (std::exchange(previous_state, state) != state || state == unleased_state) continue;
     if (!state_.compare_exchange_strong(state, serving_state)) continue;

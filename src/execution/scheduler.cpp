@@ -9,7 +9,7 @@
 namespace reprise {
 namespace {
 
-constexpr auto max_spin_duration = std::chrono::microseconds(200);
+constexpr auto max_worker_spin_duration = std::chrono::microseconds(200);
 
 /// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
 constexpr int polls_before_stealing = 32;
@@ -426,7 +426,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;
         worker.idle_time.store(offset, std::memory_order_relaxed);
-        wait_for_work(worker, spin_policy.should_spin(now) ? now + max_spin_duration : Duration::zero());
+        wait_for_work(worker, spin_policy.should_spin(now) ? now + max_worker_spin_duration : Duration::zero());
         should_steal = true;
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
       }

@@ -28,19 +28,19 @@ template <class... Values>
          handle.generation);
 }
 
-std::span<std::byte> get_view_bytes(const TaskContext& context) {
+std::span<std::byte> get_first_view_bytes(const TaskContext& context) {
   return {static_cast<std::byte*>(context.views[0].data), context.views[0].size * context.access_types[0].element.size};
 }
 
 void clear_elements(const TaskContext& context) {
-  const std::span<std::byte> bytes = get_view_bytes(context);
+  const std::span<std::byte> bytes = get_first_view_bytes(context);
   std::fill(bytes.begin(), bytes.end(), std::byte{0});
 }
 
-void read_elements(const TaskContext& context) { context.set_result(get_view_bytes(context)); }
+void read_elements(const TaskContext& context) { context.set_result(get_first_view_bytes(context)); }
 
 void write_elements(const TaskContext& context) {
-  detail::ByteArguments{context.get_arguments()}.copy_to(get_view_bytes(context).data());
+  detail::ByteArguments{context.get_arguments()}.copy_to(get_first_view_bytes(context).data());
 }
 
 /// Stands for ByteArguments in the digest, but passes only the address, so the bytes must outlive the task.
@@ -51,11 +51,11 @@ struct BorrowedArguments : detail::ByteArguments {
 
 void write_borrowed_elements(const TaskContext& context) {
   std::ranges::copy(detail::load_value<std::span<const std::byte>>(context.get_arguments().data()),
-                    get_view_bytes(context).data());
+                    get_first_view_bytes(context).data());
 }
 
 void hash_elements(const TaskContext& context) {
-  const std::span<std::byte> bytes = get_view_bytes(context);
+  const std::span<std::byte> bytes = get_first_view_bytes(context);
   const std::uint64_t hash = hash_tile(bytes, context.point);
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }

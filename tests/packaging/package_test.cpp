@@ -102,7 +102,8 @@ TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
   EXPECT_THAT(run_script("ninja -C consumer -t commands | grep -e '-c .*/scheduler.cpp'"),
               AllOf(HasSubstr(" -O3 "), HasSubstr(" -DNDEBUG ")));
   EXPECT_THAT(run_script("ninja -C consumer -t commands | grep -e '-c .*/biomass.cpp'"), Not(HasSubstr(" -O")));
-  run_script("cmake consumer -DREPRISE_ALWAYS_OPTIMIZE=OFF; cmake --build consumer --parallel 8");  // Faster to build.
+  run_script("cmake consumer -DREPRISE_ALWAYS_OPTIMIZE=OFF -DREPRISE_UNITY_BUILD=ON");  // Faster to build.
+  run_script("cmake --build consumer --parallel 4");
   EXPECT_EQ(run_script("consumer/_deps/reprise-build/bin/reprise run --nodes 3 -- consumer/example/mixed"),
             get_mixed_output());
 }

@@ -8,7 +8,7 @@ endforeach()
 foreach(name random_program random_chain tracing resume migration write_version)
   reprise_add_test(runtime_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness LABEL sanitize COST 50)
 endforeach()
-set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math SKIP_PRECOMPILE_HEADERS ON)
+set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
 # These measure resident memory, which the sanitizers distort.
 reprise_add_test(runtime_long_stream_test SOURCES long_stream_test.cpp LIBRARIES runtime_test_harness
                  PROCESSORS 2 COST 30)

@@ -22,7 +22,7 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr std::size_t max_queued_event_count = 64;
+constexpr std::size_t max_queued_program_event_count = 64;
 constexpr std::size_t max_mark_bytes = 128;
 /// Covers the lines that the filter of a standby has passed on, and that of the failed program had not.
 constexpr std::size_t max_recent_output_bytes = std::size_t{256} << 10;
@@ -154,7 +154,7 @@ class SystemProgram final : public Program {
     log_text(std::get_if<OutputText>(&event));
     log_text(std::get_if<ErrorText>(&event));
     std::unique_lock lock(mutex_);
-    has_space_.wait(lock, [&] { return is_closing_ || events_.size() < max_queued_event_count; });
+    has_space_.wait(lock, [&] { return is_closing_ || events_.size() < max_queued_program_event_count; });
     if (is_closing_) return;
     events_.push_back(std::move(event));
     lock.unlock();

@@ -16,7 +16,7 @@ namespace {
 /// In the journal's directory. Each record is a Header and its path. Version 0.5.0 had another name and Header.
 constexpr const char* log_name = "publication-log";
 /// The log is compacted when it exceeds twice its previous compacted size by this many bytes.
-constexpr std::uint64_t max_excess_bytes = 16384;
+constexpr std::uint64_t max_log_excess_bytes = 16384;
 /// Some archives keep 10 ms, and the clocks of two servers of a file system may differ.
 constexpr std::int64_t fine_time_error = nanoseconds_per_second / 50;
 
@@ -160,7 +160,7 @@ void PublicationLog::append_records(const std::string& bytes) {
   // `cp -al` may have linked the file.
   if (const FileAttributes attributes = read_attributes(file);
       attributes.size == expected_size_ && attributes.link_count == 1 &&
-      attributes.size < 2 * compacted_size_ + max_excess_bytes) {
+      attributes.size < 2 * compacted_size_ + max_log_excess_bytes) {
     expected_size_ += bytes.size();
     check_system_call(write(file.get(), bytes.data(), bytes.size()), "write");
     return;
