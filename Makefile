@@ -92,9 +92,11 @@ lint-types: lint-packages
 lint-harness: lint-packages
 	@$(STAGE) mypy --strict --cache-dir .mypy_cache/harness $(BUG_HARNESS_FILES)
 
+# Clang finds deprecated calls inside GCC 12's std::stable_sort. GCC reports those of this project.
 lint-tidy: lint-packages
 	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
-	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint '\.(c|cpp)$$'
+	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint \
+	  -extra-arg=-Wno-deprecated-declarations '\.(c|cpp)$$'
 
 lint-packages:
 	@scripts/install-packages.sh test lint
