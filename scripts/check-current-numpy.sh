@@ -8,4 +8,4 @@ prefix=$build/numpy-environment
 site_directory=$(echo "$build"/lib/python3*/*-packages)
 
 scripts/create-conda-environment.sh "$prefix" scripts/numpy-packages.txt
-PYTHONPATH=$site_directory "$prefix/bin/python" -B -m unittest discover tests/python '*_test.py'
+PATH=$build/bin:$PATH PYTHONPATH=$site_directory "$prefix/bin/python" -B -m unittest discover tests/python '*_test.py'

@@ -7,7 +7,7 @@ build=$(realpath --canonicalize-missing "${1:-build-conda}")
 prefix=$build/environment
 
 scripts/create-conda-environment.sh "$prefix" scripts/conda-packages.txt
-export PATH=$prefix/bin:$PATH CONDA_PREFIX=$prefix PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
+export PATH=$build/bin:$prefix/bin:$PATH CONDA_PREFIX=$prefix PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
 
 # The build type None has no optimization, which would take most of the time.
 cmake -G Ninja --log-level=WARNING -B "$build" -DCMAKE_BUILD_TYPE=None -DREPRISE_BUILD_TESTS=OFF \

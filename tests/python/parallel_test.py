@@ -9,7 +9,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SOURCE_DIRECTORY = Path(__file__).parent
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
 
 
 def list_test_names() -> list[str]:
@@ -21,12 +21,13 @@ def list_test_names() -> list[str]:
 
 
 def run_test(name: str) -> subprocess.CompletedProcess[str]:
-    variables = {**os.environ, "HAS_SEVERAL_WORKERS": "1"}
+    module_path = f"{SOURCE_DIRECTORY}:{os.environ['PYTHONPATH']}"
+    variables = {**os.environ, "HAS_SEVERAL_WORKERS": "1", "PYTHONPATH": module_path}
     with tempfile.TemporaryDirectory() as directory:
         return subprocess.run(
             ["reprise", "run", "--nodes=1", "--workers=3", "--standby=off", f"--run-directory={directory}/run", "--",
              sys.executable, "-B", "-m", "unittest", name],
-            cwd=SOURCE_DIRECTORY, env=variables, capture_output=True, text=True, check=False)
+            cwd=directory, env=variables, capture_output=True, text=True, check=False)
 
 
 class ParallelTest(unittest.TestCase):
