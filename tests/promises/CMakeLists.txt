@@ -31,8 +31,9 @@ reprise_add_command_test(Promises.HoldForHotStarts ${compare_runs} -k hot_start)
 foreach(name OnSharedFiles OnSeparateDisks WithFormerCoordinators WithTheRunDirectoryElsewhere ForFortranFiles)
   string(REGEX REPLACE "(.)([A-Z])" "\\1_\\2" pattern ${name})
   string(TOLOWER ${pattern} pattern)
-  reprise_add_command_test(Promises.HoldOutsideTasks${name}
-                           ${python} ${CMAKE_CURRENT_SOURCE_DIR}/outside_tasks_test.py ${PROJECT_BINARY_DIR} -k ${pattern})
+  reprise_add_command_test(Promises.HoldOutsideTasks${name} ${python} ${CMAKE_CURRENT_SOURCE_DIR}/outside_tasks_test.py
+                           ${PROJECT_BINARY_DIR} --verbose -k ${pattern})
+  set_tests_properties(Promises.HoldOutsideTasks${name} PROPERTIES SKIP_REGULAR_EXPRESSION "\nOK \\(skipped=")
 endforeach()
 if(TARGET reprise_python)
   reprise_add_command_test(Promises.HoldForPython ${compare_runs} -k python)
