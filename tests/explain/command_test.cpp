@@ -44,7 +44,9 @@ class Explain : public ::testing::Test {
 };
 
 TEST_F(Explain, NamesTheDumpOfCoastalWithoutAHint) {
-  const RunResult run = run_reprise(create_options({"--nodes", "3"}), {get_program_path("coastal"), "--steps", "600"});
+  // Each migration adds rows of mismatches, which could displace the dump's.
+  const RunResult run = run_reprise(create_options({"--nodes", "3", "--placement", "static"}),
+                                    {get_program_path("coastal"), "--steps", "600"});
   ASSERT_EQ(run.exit_status, 0) << run;
   const CommandResult result = run_explain();
   ASSERT_EQ(result.exit_status, 0) << result;
