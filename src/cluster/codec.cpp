@@ -11,22 +11,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_call)
 namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch, first_line_number,
-                                                message_count, is_followed)
+                                                message_count, is_followed, is_inexact)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of earlier releases lack some members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
-                                                acknowledged_task_count, recoveries, crash_count, kill_count,
-                                                link_failure_count, full_disk_count, excluded_nodes, last_cut,
-                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
-                                                end_epoch, end_exit_status, peak_rss_bytes, has_followers,
-                                                are_outputs_synchronous, are_launches_synchronous, has_single_worker,
-                                                output_branch, parent_branch_line_count, superseding_epoch,
-                                                has_late_nodes, has_runtime, command_change_epoch, resume_name,
-                                                shared_argument_hash, argument_hash, checkpoint_argument_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id, acknowledged_task_count, recoveries,
+    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, last_cut, first_epoch,
+    is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status, peak_rss_bytes,
+    has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
+    parent_branch_line_count, superseding_epoch, has_late_nodes, has_runtime, command_change_epoch, resume_name,
+    abandoned_resume_name, shared_argument_hash, argument_hash, checkpoint_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,

@@ -234,6 +234,11 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
                                    state.history.argument_hash == config.argument_hash &&
                                    history.checkpoint_argument_hash != config.argument_hash;
   history.resume_name = continues_selection ? state.history.resume_name : config.resume_name;
+  if (is_interrupted && history.resume_name.empty()) {
+    const bool has_selected =
+        !state.history.resume_name.empty() && is_selection_pending(state) && state.history.argument_hash;
+    history.abandoned_resume_name = has_selected ? state.history.resume_name : state.history.abandoned_resume_name;
+  }
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
   history.superseding_epoch = state.history.superseding_epoch;
@@ -244,6 +249,18 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.is_math_portable =
       state.checkpoint ? state.history.is_math_portable : config.is_math_portable || !config.has_fma;
   return history;
+}
+
+/// Returns the message that refuses a `--resume` which may mean either the newest checkpoint or the interrupted
+/// `--resume-from`. Only a program that is checked to be the one of the newest checkpoint is sure to mean that.
+std::optional<std::string> find_branch_ambiguity(const AgentConfig& config, const RunHistory& history) {
+  if (history.abandoned_resume_name.empty() ||
+      (history.checkpoint_argument_hash == config.argument_hash && !config.is_changed_program_accepted))
+    return std::nullopt;
+  return fmt::format(
+      "cannot resume: --resume-from {0} has ended before it restored that checkpoint, so the newest one belongs to the "
+      "earlier branch. Pass --resume-from {0} again, or name the newest of `reprise checkpoints` to continue that",
+      history.abandoned_resume_name);
 }
 
 /// Appends the restart of the program to the history. Returns the message that ends the run instead, if there is one.
@@ -480,6 +497,8 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
                                   "use another directory");
   }
   if (!is_in_progress) history = create_first_history(config, proposal, state);
+  if (const auto message = is_in_progress ? std::nullopt : find_branch_ambiguity(config, history))
+    return create_failure_outcome(0, *message);
   if (!is_in_progress && !config.has_launcher && !quorum.is_command_continued)
     history.command_change_epoch = state.epoch;
   history.node_count = config.nodes.size();

@@ -31,6 +31,7 @@ struct OutputPosition {
   /// FilteredOutput::message_count, unless `line_count` includes lines that only an earlier process has printed.
   std::optional<std::uint64_t> message_count{};
   bool is_followed = false;  ///< See FilteredOutput.
+  bool is_inexact = false;   ///< FilteredOutput::is_mark_inexact.
 };
 
 struct Checkpoint {
@@ -102,7 +103,9 @@ struct RunHistory : RunIdentity {
   /// The `first_epoch` of the latest `reprise node` command that did not just repeat an interrupted one. An agent that
   /// has been running since an earlier epoch may have other arguments, so it exits.
   std::uint64_t command_change_epoch = 0;
-  std::string resume_name;      ///< The `--resume-from` of the command that started `first_epoch`.
+  std::string resume_name;  ///< The `--resume-from` of the command that started `first_epoch`.
+  /// That of an earlier command, if it has ended before it restored its checkpoint, and no command has committed since.
+  std::string abandoned_resume_name;
   bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
   bool has_runtime = false;     ///< Some program has created its Runtime before the first checkpoint.
   /// Set if it was equal on all `reprise node` agents of `first_epoch`. An agent with another one is then refused.

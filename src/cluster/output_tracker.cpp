@@ -79,6 +79,7 @@ void OutputTracker::add_mark(std::uint64_t stream_position, std::optional<Filter
   last_mark_->second.line_count = std::max(position_.line_count, first_index_);
   last_mark_->second.message_count = filter && !is_count_raised_ ? filter->message_count : std::nullopt;
   last_mark_->second.is_followed = filter && filter->is_followed;
+  last_mark_->second.is_inexact = filter && filter->is_mark_inexact;
 }
 
 void OutputTracker::finish(Duration time) {

@@ -37,7 +37,11 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   for (const RunCommand& command : state.history.commands) config.command_ids.push_back(command.id);
   config.epoch_token = active_nodes.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
-  config.is_output_followed = state.checkpoint && rank == 0 && get_chosen_output(state).is_followed;
+  if (state.checkpoint && rank == 0) {
+    const OutputPosition output = get_chosen_output(state);
+    config.checkpoint_filter = {output.is_inexact, output.message_count, output.is_followed};
+    config.has_earlier_lines = output.line_count != 0;
+  }
   config.has_resume_name = !state.history.resume_name.empty();
   config.can_reject_checkpoint = is_checkpoint_choosable(state);
   config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);

@@ -26,6 +26,14 @@ inline constexpr std::string_view followed_mark_suffix = " followed";
 /// Comes last, and precedes FilteredOutput::message_count.
 inline constexpr std::string_view message_count_prefix = " messages ";
 
+/// Precedes a mark whose text has come through other processes, which may hold some of it back. The agent's side of the
+/// link adds it.
+struct FilteredOutput {
+  bool is_mark_inexact = false;
+  std::optional<std::uint64_t> message_count{};  ///< From files::count_messages(), if standard error is filtered too.
+  bool is_followed = false;                      ///< See `followed_mark_suffix`.
+};
+
 /// The first message from the agent, and the answer to a StandbyReady.
 struct ProgramConfig {
   RuntimeOptions options;
@@ -60,7 +68,9 @@ struct ProgramConfig {
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
   int command_pid = 0;       ///< The process that the agent has started: the program, or its wrapper script.
-  bool is_output_followed = false;  ///< FilteredOutput::is_followed at the checkpoint. Set only for rank 0.
+  // These describe standard output at the checkpoint, and are set only for rank 0.
+  FilteredOutput checkpoint_filter{};
+  bool has_earlier_lines = false;
 };
 
 /// The messages from the agent to a program with a rank.
@@ -148,13 +158,6 @@ struct UnleasedCode {
 /// it.
 struct OwnExit {
   int exit_status = 0;
-};
-/// Precedes a mark whose text has come through other processes, which may hold some of it back. The agent's side of the
-/// link adds it.
-struct FilteredOutput {
-  bool is_mark_inexact = false;
-  std::optional<std::uint64_t> message_count{};  ///< From files::count_messages(), if standard error is filtered too.
-  bool is_followed = false;                      ///< See `followed_mark_suffix`.
 };
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {

@@ -22,14 +22,15 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, agent_count, may_have_unseen_nodes, is_shared_memory_enabled,
                                    is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
                                    checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,
                                    is_changed_program_accepted, is_math_portable, pin_directory, kept_checkpoint_count,
                                    has_resume_name, can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower,
-                                   history_id, command_ids, start_time, run_time_origin, command_pid,
-                                   is_output_followed)
+                                   history_id, command_ids, start_time, run_time_origin, command_pid, checkpoint_filter,
+                                   has_earlier_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
                                    is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
@@ -42,7 +43,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnleasedCode, files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnExit, exit_status)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_request_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message, activity)

@@ -75,11 +75,11 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterStat
 bool is_holding_lines(const FilterStage& stage) {
   constexpr std::uint64_t block_bytes = 4096;
   return std::ranges::any_of(stage.readers, [](pid_t reader) {
-    // mawk writes lines, but waits for a whole block of input.
     std::error_code error;
-    return read_thread_activity(reader).is_reading_pipe &&
-           (read_written_bytes(reader) % block_bytes == 0 ||
-            std::filesystem::read_symlink("/proc/" + std::to_string(reader) + "/exe", error).filename() == "mawk");
+    const auto name = std::filesystem::read_symlink("/proc/" + std::to_string(reader) + "/exe", error).filename();
+    // mawk writes lines, but waits for a whole block of input.
+    return read_thread_activity(reader).is_reading_pipe && name != "tee" && name != "cat" &&
+           (read_written_bytes(reader) % block_bytes == 0 || name == "mawk");
   });
 }
 
@@ -181,18 +181,19 @@ bool wait_for_file_follower(pid_t command_pid) {
   return false;
 }
 
-void wait_for_late_follower(pid_t command_pid) {
+bool wait_for_late_follower(pid_t command_pid) {
   Clock& clock = get_system_clock();
   Duration deadline = clock.get_time() + resume_timeout;
-  for (int idle_count = 0; idle_count < required_idle_scan_count && clock.get_time() < deadline;
-       clock.sleep_for(scan_interval)) {
+  for (int idle_count = 0; idle_count < required_idle_scan_count; clock.sleep_for(scan_interval)) {
     const std::vector<pid_t> pids = list_other_processes(command_pid);
     const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
+    if (clock.get_time() >= deadline) return !stages.empty();
     idle_count = stages.empty() && std::ranges::all_of(pids, is_waiting_for_process) ? idle_count + 1 : 0;
     if (stages.empty()) continue;
-    if (count_remaining_bytes(stages[0].input) == 0) return;
+    if (count_remaining_bytes(stages[0].input) == 0) break;
     deadline = std::min(deadline, clock.get_time() + FilterDrainer::max_timeout);
   }
+  return true;
 }
 
 bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor, bool is_resuming) {
@@ -225,7 +226,7 @@ bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor, bool
     if (is_resuming && has_written && now - read_time < resume_timeout) progress_time = now;
     if (now - progress_time < timeout_) continue;
     timeout_ = std::max(timeout_ / 2, max_timeout / 32);
-    return !stages.empty();
+    return true;
   }
 }
 

@@ -26,8 +26,8 @@ std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<con
 bool wait_for_file_follower(pid_t command_pid);
 
 /// Waits up to 30 s until a descendant of `command_pid` has read the file of standard output to its end. Returns at
-/// once if the script can start no such process.
-void wait_for_late_follower(pid_t command_pid);
+/// once if the script can start no such process. Returns false if it still may, and has not.
+[[nodiscard]] bool wait_for_late_follower(pid_t command_pid);
 
 /// Waits until the filters between this process and the run's standard output have passed on what it has written.
 class FilterDrainer {
@@ -35,7 +35,7 @@ class FilterDrainer {
   static constexpr Duration max_timeout = std::chrono::seconds(2);
 
   /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
-  /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter of descriptor 1 is known to hold
+  /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter may hold
   /// lines back nevertheless. With `is_resuming`, a filter that writes is waited for until 30 s after its last read.
   bool drain_filters(pid_t command_pid, int output_descriptor, bool is_resuming);
   /// Whether the last drain_filters() has found that descriptor 1 is a regular file with a reader.

@@ -199,17 +199,24 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::fflush(stdout);
     // The first such mark ends the fast-forward. A follower that starts after it would omit or repeat lines.
     const bool is_resuming = position != start_mark_position && std::exchange(is_resuming_, false);
-    if (position != start_mark_position && std::exchange(config_.is_output_followed, false) && is_output_redirected())
-      wait_for_late_follower(config_.command_pid);
+    if (is_resuming && config_.checkpoint_filter.is_followed && is_output_redirected() &&
+        !wait_for_late_follower(config_.command_pid))
+      refuse_line_count(
+          "the script followed the program's log there, and has not done so within 30 s. Start `tail -f` with the "
+          "program");
     // The mark would overtake the lines that are still in a filter.
     const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor, is_resuming);
+    std::optional<std::uint64_t> message_count;
+    if (is_output_redirected() && read_file_id(STDERR_FILENO) == read_file_id(STDOUT_FILENO))
+      message_count = files::count_messages();
+    if (is_resuming && config_.options.node_index == 0) check_held_lines(is_holding, message_count);
     std::string suffix;
-    if (is_output_redirected()) {
+    // The lines that a filter held at the checkpoint have to come from the fast-forward.
+    if (is_output_redirected() || is_holding || (is_resuming && config_.checkpoint_filter.is_mark_inexact)) {
       // The filter has not seen the lines that a jump has skipped.
       suffix = is_holding && !files::has_skipped_launches() ? inexact_mark_suffix : filtered_mark_suffix;
       if (filter_drainer_.is_file_followed()) suffix += followed_mark_suffix;
-      if (read_file_id(STDERR_FILENO) == read_file_id(STDOUT_FILENO))
-        suffix += fmt::format("{}{}", message_count_prefix, files::count_messages());
+      if (message_count) suffix += fmt::format("{}{}", message_count_prefix, *message_count);
     }
     write_all(output_descriptor, fmt::format("{}{}{}\n", config_.output_mark_prefix, position, suffix));
   }
@@ -251,6 +258,31 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   [[nodiscard]] const std::shared_ptr<ProgramTimer>& get_timer() const { return timer_; }
 
  private:
+  /// Behind a filter that holds lines back, only a fast-forward that repeats all of its input gives the lines' indices.
+  void check_held_lines(bool is_holding, std::optional<std::uint64_t> message_count) {
+    if (is_holding && files::has_skipped_launches()) {
+      refuse_line_count(
+          "a filter holds lines back, and has not seen those that the loop state skips. Put that filter outside "
+          "`reprise run`");
+    } else if ((is_holding || config_.checkpoint_filter.is_mark_inexact) && config_.has_earlier_lines &&
+               message_count != config_.checkpoint_filter.message_count) {
+      refuse_line_count(
+          "a filter holds lines back, and had received other messages there, such as those of tasks. Keep standard "
+          "error out of that filter");
+    }
+  }
+
+  /// Ends the run, unless the user has named the checkpoint.
+  void refuse_line_count(std::string_view cause) {
+    const std::string message =
+        fmt::format("cannot tell which lines of standard output follow the checkpoint: {}", cause);
+    if (config_.has_resume_name && config_.can_reject_checkpoint)
+      return send_message(LogText{message + ". Lines near it may be missing or repeated; program.log has all of them"});
+    send_message(ProgramFailure{
+        message + ". To continue nevertheless, pass --resume-from with a name from `reprise checkpoints`"});
+    std::_Exit(1);
+  }
+
   /// Returns after a ProgramConfig.
   void read_commands(const std::function<void(const ProgramCommand&)>& handle_command) {
     while (true) {

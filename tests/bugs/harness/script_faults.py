@@ -42,8 +42,11 @@ def check_script(
     return compare_results(expected, actual)
 
 
-def check_resumed_lines(scenario: Scenario, script: str, resumed_script: str, may_repeat: bool = False) -> Verdict:
-    """Stops `script` and resumes it as `resumed_script`. In both, MODEL stands for a program that prints its steps."""
+def check_resumed_lines(scenario: Scenario, script: str, resumed_script: str, refusal: str = "") -> Verdict:
+    """Stops `script` and resumes it as `resumed_script`. In both, MODEL stands for a program that prints its steps.
+
+    With `refusal`, that resume must fail with this text and print nothing, and `script` then continues the run.
+    """
     step_count = 200
     model = f"{scenario.build_program('row_writer.cpp')} {step_count}"
     options = ["--nodes", "2", "--checkpoint-interval", "0.5"]
@@ -52,11 +55,15 @@ def check_resumed_lines(scenario: Scenario, script: str, resumed_script: str, ma
     scenario.wait_for_checkpoint(run.run_directory, 60)
     run.launcher.send_signal(signal.SIGTERM)
     require(run.wait_for_exit() == 143, f"the stop failed: {run.read_error()}")
-    run.start_launcher([*options, "--resume"], ["bash", "-c", resumed_script.replace("MODEL", model)])
-    status = run.wait_for_exit()
+    stopped_lines = run.read_lines()
+    status = run.run_to_end([*options, "--resume"], ["bash", "-c", resumed_script.replace("MODEL", model)], 60)
+    if refusal:
+        if status != 1 or refusal not in run.launcher.error or run.read_lines() != stopped_lines:
+            return False, f"status 1, no line and '{refusal}'", f"status {status}: {run.read_error()}"
+        status = run.run_to_end([*options, "--resume"], ["bash", "-c", script.replace("MODEL", model)])
     steps = [int(line.split()[1]) for line in run.read_lines() if line.startswith("step ")]
     return (
-        status == 0 and (list(dict.fromkeys(steps)) if may_repeat else steps) == list(range(step_count)),
+        status == 0 and steps == list(range(step_count)),
         f"status 0 and each of {step_count} lines",
         f"status {status}, {step_count - len(set(steps))} lost and {len(steps) - len(set(steps))} repeated lines",
     )

@@ -1,6 +1,6 @@
 """Bug: A run with loop state that is resumed behind a filter loses as many lines as its jump has skipped.
 
-Trigger: `./model` is stopped, and resumed as `./model | mawk '{ print }'`.
+Trigger: `./model` is stopped, and resumed as `./model | grep step`.
 
 Control: The resume has no filter.
 """
@@ -11,8 +11,8 @@ from harness.verdict import Verdict
 
 
 def check_output(scenario: Scenario) -> Verdict:
-    resumed_script = "MODEL" if scenario.is_control else "MODEL | mawk '{ print }'"
-    return check_resumed_lines(scenario, "MODEL", resumed_script, may_repeat=True)
+    resumed_script = "MODEL" if scenario.is_control else "MODEL | grep step"
+    return check_resumed_lines(scenario, "MODEL", resumed_script)
 
 
 run_scenario(check_output)

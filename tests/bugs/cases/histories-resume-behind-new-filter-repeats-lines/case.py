@@ -11,8 +11,9 @@ from harness.verdict import Verdict
 
 
 def check_output(scenario: Scenario) -> Verdict:
-    resumed_script = "MODEL" if scenario.is_control else "MODEL | mawk '{ print }'"
-    return check_resumed_lines(scenario, "MODEL", resumed_script)
+    if scenario.is_control:
+        return check_resumed_lines(scenario, "MODEL", "MODEL")
+    return check_resumed_lines(scenario, "MODEL", "MODEL | mawk '{ print }'", "those that the loop state skips")
 
 
 run_scenario(check_output)

@@ -1,4 +1,4 @@
-"""Bug: A resume drops lines if the repeated steps print fewer messages, because those depend on the clock.
+"""Bug: A resume silently drops lines if the repeated steps print fewer messages, because those depend on the clock.
 
 Trigger: The program adds a message to each step of its first seconds, and is interrupted after them.
 
@@ -25,7 +25,11 @@ def check_lines(scenario: Scenario) -> Verdict:
     run.launcher.send_signal(signal.SIGINT)
     run.wait_for_exit()
     status = run.run_to_end([*OPTIONS, "--resume"], command, 90)
-    steps = [int(line.split()[1]) for line in run.read_lines() if line.startswith("step ")]
+    lines = run.read_lines()
+    # The number of lines violates a precondition. The run must report that, and keep the dropped lines in its log.
+    if not scenario.is_control and "has another text after the restart" in run.launcher.error:
+        lines = list(dict.fromkeys((run.run_directory / "node-0/program.log").read_text().splitlines()))
+    steps = [int(line.split()[1]) for line in lines if line.startswith("step ")]
     return (
         status == 0 and steps == list(range(STEP_COUNT)),
         f"status 0 and each of {STEP_COUNT} lines",

@@ -10,7 +10,9 @@ from harness.verdict import Verdict
 
 def check_output(scenario: Scenario) -> Verdict:
     script = ": > log; MODEL >> log & sleep {}; tail -n +1 -s 0.1 --pid $! -f log; wait"
-    return check_resumed_lines(scenario, script.format(0), script.format(2 if scenario.is_control else 32))
+    if scenario.is_control:
+        return check_resumed_lines(scenario, script.format(0), script.format(2))
+    return check_resumed_lines(scenario, script.format(0), script.format(1000), "has not done so within 30 s")
 
 
 run_scenario(check_output)

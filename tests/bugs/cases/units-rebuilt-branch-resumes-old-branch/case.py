@@ -1,7 +1,7 @@
 """Bug: `--resume` after an interrupted `--resume-from` of a changed program gives the old program's result (status 0).
 
 Trigger: the model is corrected and rebuilt, and branches from `spin-up` with the same arguments and
-`--accept-changed-program`. It is stopped in its set-up. The control repeats `--resume-from` instead of `--resume`.
+`--accept-changed-program`. It is stopped in its set-up. Each `--resume` must be refused, and the control omits them.
 """
 
 import os
@@ -29,8 +29,12 @@ def check_branch(scenario: Scenario) -> Verdict:
     wait_until(lambda: "paused" in process.error, "the pause")
     process.send_signal(signal.SIGINT)
     stop_message = process.wait_for_exit().error
-    options = BRANCH_OPTIONS if scenario.is_control else f"{OPTIONS} --resume --accept-changed-program"
-    process = scenario.complete_run(options, command, case)
+    for options in [] if scenario.is_control else ["--resume", "--resume --accept-changed-program"]:
+        process = scenario.complete_run(f"{OPTIONS} {options}", command, case)
+        refusal = "Pass --resume-from spin-up again" if "accept" in options else "--accept-changed-program"
+        if process.result != (1, "") or refusal not in process.error:
+            return False, f"status 1 and '{refusal}'", process.describe_result()
+    process = scenario.complete_run(BRANCH_OPTIONS, command, case)
     expected = (0, scenario.run_reference(command)[0][0] + "\n")
     return process.result == expected, expected, f"{process.result} {process.error} after {stop_message}"
 
