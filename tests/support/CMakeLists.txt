@@ -1,0 +1,1 @@
+reprise_add_test(isolation_test SOURCES isolation_test.cpp)
