@@ -91,7 +91,7 @@ enum class Operation : std::uint8_t {
   locate,             ///< Returns a path for the kernel. `flags` is X_OK for a program, and R_OK for its interpreter.
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".
-  list_directory,         ///< Returns a file of dirent64 records.
+  list_directory,         ///< Returns a file of dirent64 records. `flags` are those of the descriptor.
   make_directory,         ///< `value` is the mode, and `flags` is O_EXCL for a temporary directory.
   make_special_file,
   remove,
@@ -274,6 +274,9 @@ struct Counters {
   /// By the hash_file_id() of the program's files: the latest position at which one has changed while tasks were
   /// unfinished.
   std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
+  /// A process sets this after `unserved_path`, instead of starting that program. It cannot reach the server.
+  std::atomic<bool> has_unserved_program;
+  std::array<char, 256> unserved_path;
   std::atomic<bool> has_child_mappings;  ///< Then the issuing thread makes a request after the end of a child.
   std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
@@ -326,6 +329,12 @@ inline timespec convert_to_timespec(std::int64_t nanoseconds) {
 /// Whether `path` is `directory` or lies below it.
 inline bool is_within(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+/// Whether the absolute `path` is one of the system's commands, other than the loader and ldconfig.
+inline bool is_system_command(std::string_view path) {
+  return (is_within(path, "/bin") || is_within(path, "/usr/bin")) && !path.ends_with("/ld.so") &&
+         !path.ends_with("/ldconfig");
 }
 
 /// Whether the absolute `path` belongs to the operating system, so that it may differ between machines.

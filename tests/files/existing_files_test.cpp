@@ -9,46 +9,55 @@
 namespace reprise::testing {
 namespace {
 
-TEST_F(FilesTest, AWriteReachesTheOtherHardLinks) {
-  run_shell("echo 1 > a; for name in b c d; do ln a $name; done");
-  Arguments actions{"sh:test $(wc -l < c) = 1",
-                    "sh:echo 2 >> a",
-                    "task:cat d",
-                    "sh:test $(wc -l < b) = 2",
-                    "checkpoint:",
-                    "sh:echo 3 >> b; cmp a b",
-                    crash,
-                    "checkpoint:"};
-  EXPECT_EQ(get_output(actions), "1\n2\n");
-  EXPECT_EQ(run_shell("cat c; stat -c %i * | uniq | wc -l"), "1\n2\n3\n1\n");
-  actions.emplace_back("sh:echo 4 >> a; rm a b; echo 5 >> d; test $(wc -l < d) = 5");
-  EXPECT_EQ(get_output(actions, {"--resume"}), "");
-  EXPECT_EQ(run_shell("ls -A; cat c; stat -c %i * | uniq | wc -l"), "c\nd\n1\n2\n3\n4\n5\n1\n");
-}
-
-TEST_F(FilesTest, ACaseThatWasClonedByHardLinksEndsAsWithoutTheRuntime) {
-  const std::string source = other_directory / "case";
-  run_shell("mkdir " + source + "; (cd " + source + "; echo 1 | tee edited truncated > unwritten); cp -al " + source +
-            "/* .");
-  const auto time = last_write_time(directory / "unwritten");
-  get_output({"sh:sed -i s/1/2/ edited; echo 3 > truncated", "open:unwritten", "checkpoint:", crash});
-  EXPECT_EQ(run_shell("cat * " + source + "/*"), "2\n3\n1\n1\n3\n1\n");
-  EXPECT_TRUE(equivalent(directory / "unwritten", source + "/unwritten"));
-  EXPECT_TRUE(last_write_time(directory / "unwritten") == time);
-}
-
-TEST_F(FilesTest, AWriteThatCannotReachTheOtherHardLinksFailsTheRun) {
+TEST_F(FilesTest, AWriteToAFileWithAnotherHardLinkStopsTheRun) {
   const std::string memory_directory = "/dev/shm" / directory.get_path().filename();
   run_shell("echo 1 > a; ln a b; cp -a . " + memory_directory);
-  expect_refusal({"sh:echo 2 >> " + memory_directory + "/a"}, {}, "/a, which has 2 hard links");
-  EXPECT_EQ(run_shell("cat " + memory_directory + "/?; rm -r " + memory_directory), "1\n1\n");
+  const Arguments actions{"sh:echo 2 >> a", "sh:cat a; echo 2 > a", "sh:echo 2 >> " + memory_directory + "/a",
+                          "sh:mv a c; echo 2 >> c"};
+  for (const std::string& action : actions) {
+    expect_refusal({action}, {"--overwrite"}, ", which has another hard link");
+    EXPECT_EQ(run_shell("cat * " + memory_directory + "/?; stat -c %i * | uniq | wc -l"), "1\n1\n1\n1\n1\n");
+  }
+  std::filesystem::remove_all(memory_directory);
+}
 
-  const auto command = run_to_gate({"sh:echo 2 >> a", "checkpoint:", gate}, {"--overwrite"});
-  run_shell("for link in " + run_directory.string() + "/file-versions/*/inodes/*; do rm $link; mkdir $link; done");
-  open_gate();
-  const CommandResult result = command->wait();
-  EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, HasSubstr("cannot update the other hard links of a"));
+TEST_F(FilesTest, ACaseThatWasClonedByHardLinksMayReadAndReplaceItsFiles) {
+  const std::string source = other_directory / "case";
+  run_shell("mkdir " + source + "; (cd " + source + "; echo 1 | tee edited removed > unwritten); cp -al " + source +
+            "/* .");
+  get_output({"sh:sed -i s/1/2/ edited; rm removed; echo 3 > removed", "open-size:unwritten", "checkpoint:", crash});
+  EXPECT_EQ(run_shell("cat edited removed unwritten " + source + "/*"), "2\n3\n1\n1\n1\n1\n");
+  EXPECT_TRUE(equivalent(directory / "unwritten", source + "/unwritten"));
+}
+
+TEST_F(FilesTest, TheLinksInRunDirectoriesDoNotStopAWrite) {
+  write_file(directory / "input", "1\n");
+  Arguments actions{"output:new", "sh:mv new restart; mv input old; cp old copy; mv copy moved", "checkpoint:"};
+  get_output(actions);
+  ASSERT_EQ(run_shell("stat -c %h old"), "2\n");
+  const Arguments appends{"sh:for name in restart old moved; do echo 2 >> $name; done", "checkpoint:", crash};
+  run_directory = other_directory / "next-run";
+  get_output(appends);
+  EXPECT_EQ(run_shell("cat old moved; tail -c 2 restart"), "1\n2\n1\n2\n2\n");
+
+  run_shell("rm *; echo 1 > input");
+  get_output(actions, {"--overwrite"});
+  get_output(concatenate(actions, appends), {"--resume"});
+  EXPECT_EQ(run_shell("cat old moved; tail -c 2 restart"), "1\n2\n1\n2\n2\n");
+}
+
+TEST_F(FilesTest, AListingHasTheInodeNumbersOfALookUp) {
+  run_shell("mkdir old; echo 1 | tee input > log; ln -s input link");
+  write_file(directory / "check.py", R"(
+import os
+reader = open("log")
+open("log", "a" if "REPRISE_TASK_PROCESS" not in os.environ else "r").close()
+for source in (".", os.open(".", os.O_RDONLY | os.O_NONBLOCK)):
+    print([entry.name for entry in os.scandir(source) if entry.inode() != os.lstat(entry.name).st_ino])
+)");
+  EXPECT_EQ(get_output({"output:result", "sh:mkdir new; echo 2 > table; mkfifo rows; mv input moved",
+                        "sh:test \"$(python3 check.py | uniq)\" = [] && echo equal", "task:python3 check.py"}),
+            "equal\n[]\n[]\n");
 }
 
 TEST_F(FilesTest, TheHardLinksOfTheProgramSurviveARecovery) {

@@ -27,8 +27,6 @@ def create_inputs(directory: Path) -> None:
     for name in ["f0", "f1", "d0/f0", "d0/f2", "d0/d1/f3", "d1/f1", "table"]:
         (directory / "data" / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / "data" / name).write_text(f"the original {name}\n")
-    for name, link_name in [("f0", "data/d1/f3"), ("d0/f0", "data/f2"), ("d0/f0", "unused-link")]:
-        (directory / link_name).hardlink_to(directory / "data" / name)
 
 
 def read_tree(directory: Path) -> dict[str, bytes | str]:
@@ -116,7 +114,10 @@ class OutsideTasksTest(unittest.TestCase):
         return directory
 
     def get_file_program(self, seed: str, *options: str) -> list[str]:
-        return [str(self.build_directory / "test-bin/file_program"), "--seed", seed, "--steps", "1000", *options]
+        """The run itself must create the hard links of the inputs to which it writes."""
+        script = 'ln data/f0 data/d1/f3 && ln data/d0/f0 data/f2 && ln data/d0/f0 unused-link && exec "$0" "$@"'
+        program = str(self.build_directory / "test-bin/file_program")
+        return ["sh", "-c", script, program, "--seed", seed, "--steps", "1000", *options]
 
     def compare_local_runs(self, program: list[str], run_parent: str = "", is_second_job: bool = False) -> None:
         """Runs `program` until it has met every fault."""

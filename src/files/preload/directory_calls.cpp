@@ -27,9 +27,6 @@ struct Listing {
   char* records = nullptr;  ///< Null if the C library lists the directory.
   std::size_t size = 0;
   std::size_t offset = 0;
-  /// The server's numbers are hashes. The traversal of gnulib, which opens directories with O_NONBLOCK, takes them for
-  /// those of stat() unless they are 0. Some users of opendir() would skip an entry with that number.
-  bool has_inode_numbers = true;
 };
 
 std::atomic<Listing*> first_listing = nullptr;
@@ -53,7 +50,8 @@ Listing* allocate_listing(DIR* stream) {
 
 /// Returns null, and sets errno, after an error.
 Listing* load_listing(DIR* stream) {
-  const ServerCall reply(Operation::list_directory, {dirfd(stream), "."});
+  const ServerCall reply(Operation::list_directory, {dirfd(stream), "."},
+                         static_cast<int>(syscall(SYS_fcntl, dirfd(stream), F_GETFL)));
   if (reply.get_result() != 0) return nullptr;
   // A sanitizer would see a use of the descriptor, but not its closing.
   void* records = reply.is_direct()
@@ -65,7 +63,9 @@ Listing* load_listing(DIR* stream) {
   listing->records = static_cast<char*>(records);
   listing->size = reply.value;
   listing->offset = 0;
-  listing->has_inode_numbers = (syscall(SYS_fcntl, dirfd(stream), F_GETFL) & O_NONBLOCK) == 0;
+  for (auto* entry = static_cast<dirent*>(records); entry != nullptr && entry->d_reclen != 0;
+       entry = reinterpret_cast<dirent*>(listing->records + entry->d_off))
+    entry->d_ino = translate_inode(entry->d_ino);
   return listing;
 }
 
@@ -155,7 +155,7 @@ DIR* opendir(const char* path) {
   ServerCall reply(Operation::open, {AT_FDCWD, path}, O_RDONLY | O_DIRECTORY);
   if (reply.is_direct()) {
     DIR* stream = REPRISE_NEXT(opendir)(reply.get_path());
-    // A link may lead into the view. See Listing::has_inode_numbers.
+    // A link may lead into the view, where O_NONBLOCK hides the inode numbers of a large directory.
     if (stream != nullptr) syscall(SYS_fcntl, dirfd(stream), F_SETFL, 0);
     return stream;
   }
@@ -172,7 +172,6 @@ dirent* readdir(DIR* stream) {
   if (listing->records == nullptr) return REPRISE_NEXT(readdir)(stream);
   auto* entry = reinterpret_cast<dirent*>(listing->records + listing->offset);
   listing->offset += entry->d_reclen;
-  if (!listing->has_inode_numbers) entry->d_ino = 0;
   return entry->d_reclen != 0 ? entry : nullptr;
 }
 REPRISE_ALIAS(readdir64, readdir);
@@ -255,6 +254,7 @@ ssize_t getdents64(int descriptor, void* buffer, size_t size) noexcept {
       errno = EINVAL;
       return -1;
     }
+    record.d_ino = translate_inode(record.d_ino);
     std::memcpy(static_cast<char*>(buffer) + used_size, &record, record.d_reclen);
   }
   return lseek(descriptor, offset + used_size, SEEK_SET) < 0 ? -1 : static_cast<ssize_t>(used_size);

@@ -131,6 +131,7 @@ template <class Start>
 int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
                   const Start& start) {
   if (!is_intercepting()) return start(path, arguments, variables);
+  require_server_for_child(count_strings(arguments) != 0 ? arguments[0] : path, library_path);
   share_inherited_descriptors();
   const bool is_inherited = is_in_task() && variables == environ;
   std::size_t variable_count = is_inherited ? count_launch_variables() : count_strings(variables);
@@ -182,6 +183,7 @@ template <class Run>
 auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
   if (command == nullptr || !is_intercepting()) return run(command);
+  require_server_for_child(command, library_path);
   const char* libraries = std::getenv(preload_variable);
   const bool has_library = libraries != nullptr && std::strstr(libraries, preload_library_name) != nullptr;
   const char* server = std::getenv(server_variable);

@@ -150,6 +150,15 @@ void transfer_file_id(int old_descriptor, int new_descriptor) {
   add_replacement(read_file_id(old_descriptor), new_descriptor);
 }
 
+ino_t translate_inode(ino_t inode) {
+  for (const Replacement* replacement = last_replacement; replacement != nullptr; replacement = replacement->previous) {
+    for (const FileId& id : {replacement->old_id, replacement->new_id}) {
+      if (id.second == inode) return translate_file_id(id).second;
+    }
+  }
+  return inode;
+}
+
 FileId translate_file_id(FileId id) {
   if (last_replacement == nullptr || !is_intercepting()) return id;
   for (const Replacement* replacement = last_replacement; replacement != nullptr; replacement = replacement->previous) {

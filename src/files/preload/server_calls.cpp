@@ -75,11 +75,21 @@ bool is_part_of_run() {
   return true;
 }
 
-/// A container with its own /dev/shm, a network namespace and a user or PID namespace cannot reach the server. With "/"
-/// as the direct path, it may create the runtime.
-bool can_serve_container() {
+/// With "/" as the direct path, a process in a container acts on the real files, and may create the runtime.
+bool are_all_paths_direct() {
   const char* direct_paths = std::getenv(direct_paths_variable);
-  return (direct_paths == nullptr || std::strcmp(direct_paths, "/") != 0) && !is_connection_refused();
+  return direct_paths != nullptr && std::strcmp(direct_paths, "/") == 0;
+}
+
+/// Returns 0 without /proc, which the wrappers need.
+std::uint64_t read_mount_namespace() {
+  struct stat status {};
+  syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &status, 0);
+  return status.st_ino;
+}
+
+bool is_namespace_of_server(std::uint64_t mount_namespace) {
+  return mount_namespace == std::strtoull(std::strchr(server_assignment.data(), '=') + 1, nullptr, 10);
 }
 
 /// The constructor of another library may open a file before that of this one runs.
@@ -92,11 +102,10 @@ bool can_serve_container() {
   }
   stpcpy(stpcpy(stpcpy(server_assignment.data(), server_variable), "="), address);
   const int previous_error = errno;
-  struct stat mount_namespace {};
-  const bool has_procfs = syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &mount_namespace, 0) == 0;
-  is_in_container = mount_namespace.st_ino != std::strtoull(address, nullptr, 10);
-  // The wrappers need /proc/self/fd.
-  const bool is_served = has_procfs && (is_in_container ? can_serve_container() : is_part_of_run());
+  const std::uint64_t mount_namespace = read_mount_namespace();
+  is_in_container = !is_namespace_of_server(mount_namespace);
+  const bool is_served = mount_namespace != 0 &&
+                         (is_in_container ? !are_all_paths_direct() && !is_connection_refused() : is_part_of_run());
   errno = previous_error;
   if (!is_served) {
     connection = Connection::absent;
@@ -109,6 +118,7 @@ bool can_serve_container() {
     if (is_task_process) *position = std::strtoull(positions, &positions, 10);
   }
   connection = Connection::present;
+  get_counters();  // For require_server_for_child().
 }
 
 /// Returns an errno value.
@@ -159,17 +169,19 @@ constinit const Counters zero_counters{};
   ReceivedReply reply;
   call_server({Operation::get_counters}, "", "", reply);
   if (reply.descriptor < 0) return nullptr;
-  const long address = syscall(SYS_mmap, nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, reply.descriptor, 0L);
+  const long address =
+      syscall(SYS_mmap, nullptr, sizeof(Counters), PROT_READ | PROT_WRITE, MAP_SHARED, reply.descriptor, 0L);
   syscall(SYS_close, reply.descriptor);
   return address != -1 ? std::bit_cast<const Counters*>(address) : nullptr;
 }
 
-bool needs_server(Operation operation, const char* path, const char* second_path) {
+bool needs_server(Operation operation, int flags, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
   if ((operation >= Operation::record_read && operation <= Operation::find_replacement) ||
       operation == Operation::report_position || operation == Operation::report_task_message)
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
+  if (operation == Operation::locate && flags == X_OK && is_system_command(path)) return true;
   return *path != '\0' && !is_system_path(path);
 }
 
@@ -258,6 +270,19 @@ const Counters& get_counters() {
 
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
+void require_server_for_child(const char* path, const char* library_path) {
+  const std::uint64_t mount_namespace = read_mount_namespace();
+  if (is_namespace_of_server(mount_namespace) || is_in_task() || are_all_paths_direct()) return;
+  if (mount_namespace != 0 && syscall(SYS_faccessat, AT_FDCWD, library_path, R_OK) == 0 && !is_connection_refused())
+    return;
+  if (auto& counters = const_cast<Counters&>(get_counters()); &counters != &zero_counters) {
+    stpncpy(counters.unserved_path.data(), path, counters.unserved_path.size() - 1);
+    counters.has_unserved_program = true;
+  }
+  constexpr int not_executable_status = 126;  // As in a shell.
+  _exit(not_executable_status);
+}
+
 void prepare_child_process() {
   release_task_directories();
   check_child_process();
@@ -307,7 +332,7 @@ ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint6
     : path_(target.path), second_path_(second_target.path) {
   outcome = Outcome::direct;
   text[0] = '\0';
-  if (!needs_server(operation, target.path, second_target.path) || !is_intercepting()) return;
+  if (!needs_server(operation, flags, target.path, second_target.path) || !is_intercepting()) return;
   is_task_creation_ =
       (operation == Operation::make_directory || (operation == Operation::open && (flags & O_CREAT) != 0)) &&
       is_in_task();

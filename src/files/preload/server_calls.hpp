@@ -44,6 +44,9 @@ bool is_in_task();
 const Counters& get_counters();
 /// Whether the calls of this thread go to the server.
 bool is_intercepting();
+/// Stops the run and this process, unless the program `path`, which code outside tasks is about to start, will load
+/// `library_path` and reach the server.
+void require_server_for_child(const char* path, const char* library_path);
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
 /// Whether code outside tasks has called that.
@@ -161,5 +164,7 @@ void prepare_forked_descriptors();
 void transfer_file_id(int old_descriptor, int new_descriptor);
 /// Returns the identity that the process must see: a copy keeps that of the file that it has replaced.
 FileId translate_file_id(FileId id);
+/// The same for the entry of a directory, which has no device.
+ino_t translate_inode(ino_t inode);
 
 }  // namespace reprise::files

@@ -7,8 +7,8 @@
 #include <span>
 
 #include "files/server/file_backups.hpp"
+#include "files/server/hard_links.hpp"
 #include "files/server/local_file_system.hpp"
-#include "files/server/moved_paths.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/file_hash.hpp"
 
@@ -58,15 +58,11 @@ void CopiedFiles::check_task_readers(const FileState& file, const Access& access
 }
 
 void CopiedFiles::keep_inode(const FileState& original) {
-  if (original.source != FileSource::original || (original.link_count < 2 && is_owned(original.location))) return;
+  if (original.source != FileSource::original) return;
   const std::string inode_path = view_.journal.get_inode_path(original.inode);
-  if (read_attributes(original.location).inode == original.inode)
+  if (original.link_count > 1 || has_kept_inode(original)) refuse_other_links(view_, original, inode_path);
+  if (!is_owned(original.location) && read_attributes(original.location).inode == original.inode)
     std::ignore = link(original.location.c_str(), inode_path.c_str());
-  if (original.link_count < 2 || has_kept_inode(original)) return;
-  throw Error(
-      fmt::format("code outside tasks writes to {}, which has {} hard links and is on another file system than the "
-                  "working directory. Start the run on that file system, or replace the file by a copy",
-                  view_.format_path(original.path), original.link_count));
 }
 
 bool CopiedFiles::has_kept_inode(const FileState& original) {
@@ -77,8 +73,8 @@ bool CopiedFiles::has_kept_inode(const FileState& original) {
 }
 
 void CopiedFiles::keep_inodes() {
-  for (const auto& [key, copy] : copies_) {
-    if (copy.original.source == FileSource::original) keep_inode(view_.find_original(copy.original.first_path));
+  for (const auto& [key, original] : copies_) {
+    if (original.source == FileSource::original) keep_inode(view_.find_original(original.first_path));
   }
 }
 
@@ -87,8 +83,7 @@ void CopiedFiles::add_copy(const FileState& original, bool is_truncated, const A
   const bool is_original = original.source == FileSource::original;
   FileView::Change& change = view_.changes.at(original.path);
   change.copied_key = key;
-  change.has_other_links = is_original && original.link_count > 1;
-  copies_[key] = {original, access.caller.position};
+  copies_[key] = original;
   if (const auto hash = is_original && !is_truncated ? hash_prefix(change.location, original.size) : std::nullopt) {
     prefixes_[view_.format_path(original.first_path)] = {original.size, *hash};
     keys_with_prefix_.insert(key);
@@ -119,37 +114,12 @@ std::vector<std::string> CopiedFiles::list_paths(std::uint64_t key) const {
   return paths;
 }
 
-FileState CopiedFiles::find_copy(std::uint64_t key, const Access& access) {
-  const std::string& first_path = copies_.at(key).original.path;
+FileState CopiedFiles::find_copy(std::uint64_t key) {
+  const std::string& first_path = copies_.at(key).path;
   const auto change = view_.changes.find(first_path);
   const std::vector<std::string> paths =
       change != view_.changes.end() && change->second.copied_key == key ? std::vector{first_path} : list_paths(key);
-  if (!paths.empty()) return view_.resolve_path(paths.front(), false, access);
-  const auto detached = editor_.get_detached_copies().find(key);
-  if (detached == editor_.get_detached_copies().end()) return {};
-  return {read_attributes(detached->second), "", FileSource::program, detached->second};
-}
-
-FileState CopiedFiles::follow_link(FileState file, const Access& access) {
-  if (file.source != FileSource::original || file.kind != FileKind::regular) return file;
-  const std::uint64_t key = view_.get_content_key(file);
-  const auto entry = copies_.find(key);
-  const bool is_task = access.caller.scope == Scope::task;
-  if (entry == copies_.end() || entry->second.original.link_count < 2 ||
-      (is_task && access.caller.position < entry->second.position))
-    return file;
-  FileState copy = find_copy(key, access);
-  if (!copy.exists()) return file;
-  if (is_task) {
-    copy.path = file.path;
-    return copy;
-  }
-  editor_.replace_file(file, access, false, [&](const std::string& location) {
-    link_or_copy_file(copy.location, location, view_.format_path(file.path));
-  });
-  view_.changes[file.path].copied_key = key;
-  view_.changes[file.path].has_other_links = true;
-  return view_.resolve_path(file.path, false, access);
+  return paths.empty() ? FileState{} : view_.resolve_path(paths.front(), false, internal_access);
 }
 
 void CopiedFiles::add_link(const FileState& file) {
@@ -299,12 +269,12 @@ bool CopiedFiles::has_original(const std::string& name, const WriterRecords::Pre
 
 const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
   counters_.record_count += std::erase_if(keys_with_prefix_, [this](std::uint64_t key) {
-    const std::string name = view_.format_path(copies_.at(key).original.first_path);
+    const std::string name = view_.format_path(copies_.at(key).first_path);
     WriterRecords::Prefix& prefix = prefixes_.at(name);
     prefix.is_retained = hash_prefix(find_copy(key).location, prefix.size) == prefix.hash;
     if (!prefix.is_retained && has_published_prefixes()) publish_prefix(name, prefix);
     if (!prefix.is_retained) recorded_bytes_ -= std::exchange(prefix.content, {}).size();
-    if (prefix.is_retained && has_published_prefixes()) record_content(copies_.at(key).original.first_path, prefix);
+    if (prefix.is_retained && has_published_prefixes()) record_content(copies_.at(key).first_path, prefix);
     return !prefix.is_retained;
   });
   return prefixes_;
@@ -336,49 +306,13 @@ void CopiedFiles::verify_prefixes() {
   }
 }
 
-bool CopiedFiles::is_linked_with_original_case(const std::string& path, const std::string& inode_path) const {
-  return std::ranges::any_of(view_.records.get_former_directories(), [&](const std::string& directory) {
-    const std::string original_path = move_path(path, view_.options.working_directory, directory);
-    return original_path != path && read_file_id(original_path) == read_file_id(inode_path);
-  });
-}
-
-void CopiedFiles::add_appended_file(const FileState& original) {
-  if (original.source != FileSource::original || original.link_count < 2) return;
-  appended_keys_[view_.get_content_key(original)] = view_.role.is_writer();
-  // A run in another case may extend the same inode.
-  if (view_.role.is_writer()) view_.journal.separate_contents(view_.journal.get_inode_path(original.inode));
-}
-
-void CopiedFiles::extend_inodes(std::uint64_t position) {
-  if (!view_.role.is_writer()) return;
-  for (auto& [key, is_separated] : appended_keys_) {
-    const auto& [original, copy_position] = copies_.at(key);
-    const std::string inode_path = view_.journal.get_inode_path(original.inode);
-    const FileState copy = find_copy(key);
-    const std::uint64_t size = read_attributes(inode_path).size;
-    if (copy_position >= position || copy.size <= size || !has_kept_inode(original) ||
-        is_linked_with_original_case(original.first_path, inode_path) ||
-        hash_prefix(copy.location, size) != hash_prefix(inode_path, size))
-      continue;
-    editor_.get_real_files().check_epoch();
-    if (!is_separated) view_.journal.separate_contents(inode_path);
-    is_separated = true;
-    // A writer that returns from a pause only repeats these bytes at their offset.
-    copy_range(open_path(copy.location, O_RDONLY), size, copy.size - size, open_path(inode_path, O_WRONLY), size);
-  }
-}
-
 void CopiedFiles::restore_inodes() {
-  for (const auto& [key, copy] : copies_) {
-    const std::string inode_path = view_.journal.get_inode_path(copy.original.inode);
+  for (const auto& [key, original] : copies_) {
     try {
-      if (copy.original.source == FileSource::original && has_kept_inode(copy.original) &&
-          !is_linked_with_original_case(copy.original.first_path, inode_path))
-        restore_inode(key, inode_path);
+      if (original.source == FileSource::original && has_kept_inode(original))
+        restore_inode(key, view_.journal.get_inode_path(original.inode));
     } catch (const std::system_error& error) {
-      throw Error(fmt::format("cannot update the other hard links of {}: {}", view_.format_path(copy.original.path),
-                              error.what()));
+      throw Error(fmt::format("cannot restore the owner of {}: {}", view_.format_path(original.path), error.what()));
     }
   }
 }
@@ -386,11 +320,8 @@ void CopiedFiles::restore_inodes() {
 void CopiedFiles::restore_inode(std::uint64_t key, const std::string& inode_path) {
   const FileState copy = find_copy(key);
   if (copy.kind != FileKind::regular) return;
-  // Another case may be reading the file, so an unchanged one is not written.
-  if (copy.size != read_attributes(inode_path).size || !is_prefix_of(copy.location, inode_path)) {
-    view_.journal.separate_contents(inode_path);
-    overwrite_file(copy.location, inode_path);
-  }
+  view_.journal.separate_contents(inode_path);
+  overwrite_file(copy.location, inode_path);
   set_attributes(inode_path, copy);
   RealFiles& real_files = editor_.get_real_files();
   for (const std::string& path : list_paths(key)) {

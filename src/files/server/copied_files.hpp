@@ -11,7 +11,7 @@ struct RestartError : Error {
 };
 
 /// The program modifies a copy of an original or an output, since other nodes may still be reading its inode. This
-/// class makes the copy stand for that inode: for its other hard links, descriptors and mappings, and on other
+/// class makes the copy stand for that inode: for the links, descriptors and mappings of the program, and on other
 /// machines.
 class CopiedFiles {
  public:
@@ -26,12 +26,11 @@ class CopiedFiles {
   [[nodiscard]] bool has_copy(const FileState& file) const { return copies_.contains(view_.get_content_key(file)); }
   /// The program has given `file` another hard link.
   void add_link(const FileState& file);
-  /// For the writer, before it replaces `original`. Keeps its inode for restore_inodes() if a copy cannot stand for it.
+  /// For the writer, before it replaces `original`. See refuse_other_links(). Keeps the inode of another owner for
+  /// restore_inodes().
   void keep_inode(const FileState& original);
   /// A copy has just replaced `original`. Unless `is_truncated`, it has the same content.
   void add_copy(const FileState& original, bool is_truncated, const Access& access);
-  /// Returns `file`, or the copy if the program has modified `file` through another hard link.
-  FileState follow_link(FileState file, const Access& access);
 
   struct Replacement {
     ReplacedFile replaced_file;
@@ -43,8 +42,6 @@ class CopiedFiles {
   std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
   /// See Operation::request_remapping. It applies to `root_pid` and its descendants, except `caller_pid`.
   std::uint64_t request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt);
-  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
-  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
   /// Returns the link count of `file` without the journal's links, or 0 if the real count applies.
   [[nodiscard]] std::uint64_t count_links(const FileState& file) const;
 
@@ -64,24 +61,17 @@ class CopiedFiles {
   void verify_prefixes();
   /// Calls keep_inode() for the originals that a fast-forward has copied.
   void keep_inodes();
-  /// The copy of `original` was made for an append, and the program has not read that file.
-  void add_appended_file(const FileState& original);
-  /// For the writer, once all nodes have passed `position`. Adds the new bytes of those files to their kept inodes, so
-  /// that the other hard links have them if the run is killed.
-  void extend_inodes(std::uint64_t position);
   /// For the writer, once all nodes have ended. Writes the copies to the kept inodes, which get their paths back.
   void restore_inodes();
 
  private:
-  struct Copy {
-    FileState original;
-    std::uint64_t position = 0;
-  };
   struct Reader {
     ReplacedFile file;
     std::string location;
   };
 
+  /// The result does not exist if the program has removed the copy.
+  FileState find_copy(std::uint64_t key);
   [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
   /// Those `mapped_files` that must move from `reader` to its copy.
   static std::vector<Mapping> select_mappings(const std::vector<MappedFile>& mapped_files, const Reader& reader);
@@ -98,21 +88,17 @@ class CopiedFiles {
   /// one, and otherwise Error.
   [[noreturn]] void reject_original(const std::string& name, const WriterRecords::Prefix& expected);
   bool has_kept_inode(const FileState& original);
-  /// Whether the run has started in another case, of which `cp -al` has linked the file `inode_path` to `path`.
-  [[nodiscard]] bool is_linked_with_original_case(const std::string& path, const std::string& inode_path) const;
   void restore_inode(std::uint64_t key, const std::string& inode_path);
 
   FileView& view_;
   ViewEditor& editor_;
   Counters& counters_;
   // By content key.
-  std::map<std::uint64_t, Copy> copies_;
+  std::map<std::uint64_t, FileState> copies_;  ///< The files that copies have replaced.
   std::multimap<std::uint64_t, Reader> readers_;
   std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
   std::size_t remapped_count_ = 0;  ///< request_remapping() is complete for this many of them.
   std::set<std::uint64_t> linked_keys_;
-  /// Of add_appended_file(), each with whether the journal no longer uses its inode.
-  std::map<std::uint64_t, bool> appended_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 
   /// The inodes and times of the files in `linked_keys_`. A skipped launch gives such a file another content key.

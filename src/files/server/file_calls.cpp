@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include <cstddef>
 #include <random>
@@ -23,6 +22,10 @@ constexpr std::uint64_t max_irreplaceable_bytes = std::uint64_t{64} << 20;
 
 /// A file that exists only to be locked has at most this size.
 constexpr std::uint64_t max_lock_file_bytes = 4096;
+
+/// The traversal of gnulib, as in `find`, opens directories with O_NONBLOCK, and sorts larger ones by inode numbers.
+/// Those differ between nodes, so it gets 0, which means unknown.
+constexpr std::size_t max_unsorted_entry_count = 10000;
 
 /// The writer can change such a file only in place, so no process may get its inode for reading.
 bool is_read_from_copies(const FileState& file) {
@@ -136,18 +139,22 @@ bool are_hard_links(const FileView& view, const FileState& file, const FileState
   return file.inode == other.inode && file == other;
 }
 
-/// The inode number is a hash of the path. Real ones differ between nodes, and `find` sorts large directories by them.
-void append_directory_record(std::string& records, const std::string& directory, const std::string& name,
-                             FileKind kind) {
+void append_directory_record(std::string& records, const std::string& name, FileKind kind, std::uint64_t inode) {
   constexpr std::array<unsigned char, 6> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN, DT_FIFO};
   dirent64 record{};
   record.d_reclen = (offsetof(dirent64, d_name) + name.size() + alignof(dirent64)) & ~(alignof(dirent64) - 1);
   record.d_off = records.size() + record.d_reclen;
-  record.d_ino =
-      XXH3_64bits_withSeed(name.data(), name.size(), XXH3_64bits(directory.data(), directory.size())) >> 1U | 1U;
+  record.d_ino = inode;
   record.d_type = types[static_cast<std::size_t>(kind)];
   name.copy(record.d_name, sizeof record.d_name - 1);
   records.append(reinterpret_cast<const char*>(&record), record.d_reclen);
+}
+
+/// Unlike FileAttributes::inode, the result is also valid for a directory. It is 0 if `path` does not exist.
+std::uint64_t read_inode(const std::string& path) {
+  struct stat status {};
+  lstat(path.c_str(), &status);
+  return status.st_ino;
 }
 
 /// An upgrade of `reprise` does not change a script that calls it.
@@ -159,7 +166,7 @@ bool is_own_executable(const std::string& path) {
 }  // namespace
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
-  FileState file = copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
+  FileState file = view_.resolve_path(path, should_follow, access);
   if (!is_task(access)) return file;
   if (file.is_outdated) editor_.get_task_reads().report_conflict(view_.format_path(file.path));
   if (file.source == FileSource::program && file.kind == FileKind::regular)
@@ -329,6 +336,12 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   }
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
   if (file.kind == FileKind::fifo) {
+    if (file.source == FileSource::original && !is_task(access) && (flags & O_PATH) == 0) {
+      throw Error(fmt::format(
+          "code outside tasks opens the FIFO {}, which existed before the run, so all nodes and recoveries would share "
+          "its bytes. Remove it and create it inside the run, or name it in {} if that is harmless",
+          view_.format_path(file.path), direct_paths_variable));
+    }
     if (view_.role.is_writer() && file.location != file.path && !is_task(access) && fifos_.move_unopened_fifo(file))
       return open_file(path, flags, mode, access);
     FileReply reply = reply_with_fifo(file);
@@ -410,10 +423,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     }
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
-    if (file.is_versioned()) {
-      copies_.add_copy(file, is_truncated, access);
-      if (is_unread && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) copies_.add_appended_file(file);
-    }
+    if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
     // Tasks may read through a descriptor of the program, which now moves to the empty file.
     if (is_truncated && !is_unread)
       editor_.get_task_reads().add_change(read_file_id(get_descriptor_path(descriptor)), access.caller.position);
@@ -665,7 +675,24 @@ FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_
   return reply;
 }
 
+void FileCalls::refuse_static_program(const std::string& path, const std::string& location,
+                                      const Access& access) const {
+  if (!is_task(access) && is_statically_linked(location)) {
+    throw Error(
+        fmt::format("code outside tasks starts {}, which is statically linked, so every node and every recovery would "
+                    "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
+                    view_.format_path(path), direct_paths_variable));
+  }
+}
+
 FileReply FileCalls::locate_file(const std::string& path, int flags, const Access& access) {
+  if (is_system_command(path)) {
+    std::error_code ignored;
+    const std::string real_path = fs::weakly_canonical(path, ignored);
+    const auto is_named = [&](const std::string& direct_path) { return is_within(real_path, direct_path); };
+    if (std::ranges::none_of(view_.options.direct_paths, is_named)) refuse_static_program(path, path, access);
+    return {.outcome = Outcome::direct};
+  }
   FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
   if (!file.exists()) throw_errno(ENOENT);
@@ -680,12 +707,7 @@ FileReply FileCalls::locate_file(const std::string& path, int flags, const Acces
   if (is_task(access) && file.source == FileSource::program)
     editor_.get_task_reads().add_reader(read_file_id(file.location), view_.format_path(file.path), access, true);
   if (file.source == FileSource::output) file = view_.require_content(file, access);
-  if (flags == X_OK && !is_task(access) && is_statically_linked(file.location)) {
-    throw Error(
-        fmt::format("code outside tasks starts {}, which is statically linked, so every node and every recovery would "
-                    "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
-                    view_.format_path(file.path), direct_paths_variable));
-  }
+  if (flags == X_OK) refuse_static_program(file.path, file.location, access);
   if (flags != 0 && file.source == FileSource::original && file.kind == FileKind::regular &&
       ::access(file.location.c_str(), R_OK | X_OK) == 0 && !is_own_executable(file.location))
     view_.record_read(file, access, InputUse::execution);
@@ -720,17 +742,42 @@ FileReply FileCalls::canonicalize_path(const std::string& path, const Access& ac
   return {.text = file.path};
 }
 
-FileReply FileCalls::list_directory(const std::string& path, const Access& access) {
+std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std::string& name, const Access& access) {
+  const std::string path = directory.path + '/' + name;
+  const auto change = view_.changes.find(path);
+  const FileSource source = change != view_.changes.end() ? change->second.source : directory.source;
+  // A task's look-up of an output shows the real file, once outputs are synchronous.
+  if (source == FileSource::output && is_task(access)) return read_inode(path);
+  try {
+    const FileState file = name == "."    ? directory
+                           : name == ".." ? view_.resolve_path(path, false, access)
+                                          : view_.resolve_entry(directory, name, access);
+    if (is_direct(file) || view_.is_direct(path)) return read_inode(file.path);
+    if (file.is_directory()) return read_file_id(get_descriptor_path(open_directory(file, O_PATH, access))).second;
+    if (file.kind >= FileKind::special) return read_inode(reply_with_fifo(file).text);
+    return read_attributes(open_unread_file(file, O_PATH, access)).inode;
+  } catch (const RetryRequest&) {
+    if (source != FileSource::output || !view_.is_published_for_reader(path, access)) throw;
+    const FileState file{read_attributes(path), path, source, "", path, change->second.version};
+    return read_attributes(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file)).inode;
+  } catch (const std::system_error&) {  // The look-up would fail too.
+    return 0;
+  }
+}
+
+FileReply FileCalls::list_directory(const std::string& path, int flags, const Access& access) {
   const FileState directory = resolve_path(path, true, access);
   if (is_direct(directory)) return reply_directly(directory);
-  const std::string short_path = shorten_path(directory.path + '/', view_.options.working_directory);
   std::string records;
-  for (const char* name : {".", ".."}) append_directory_record(records, short_path, name, FileKind::directory);
+  for (const char* name : {".", ".."})
+    append_directory_record(records, name, FileKind::directory, find_entry_inode(directory, name, access));
   if (directory.is_directory()) {
-    for (const auto& [name, kind] : view_.list_directory(directory, access))
-      append_directory_record(records, short_path, name, kind);
+    const std::map<std::string, FileKind> entries = view_.list_directory(directory, access);
+    const bool is_sorted = (flags & O_NONBLOCK) != 0 && entries.size() > max_unsorted_entry_count;
+    for (const auto& [name, kind] : entries)
+      append_directory_record(records, name, kind, is_sorted ? 0 : find_entry_inode(directory, name, access));
     if (const std::string cache = view_.get_private_bytecode_cache(directory); read_attributes(cache).is_directory())
-      append_directory_record(records, short_path, bytecode_cache_name, FileKind::directory);
+      append_directory_record(records, bytecode_cache_name, FileKind::directory, read_inode(cache));
   }
   records.append(sizeof(dirent64),
                  '\0');  // It ends the list, and lets a caller copy the last record as a whole struct.

@@ -29,7 +29,7 @@ class FileCalls {
   /// See Operation::locate for `flags`.
   FileReply locate_file(const std::string& path, int flags, const Access& access);
   FileReply canonicalize_path(const std::string& path, const Access& access);
-  FileReply list_directory(const std::string& path, const Access& access);
+  FileReply list_directory(const std::string& path, int flags, const Access& access);
   FileReply make_directory(const std::string& path, int flags, mode_t mode, const Access& access);
   FileReply make_special_file(const std::string& path, mode_t mode, const Access& access);
   FileReply remove_file(const std::string& path, int flags, const Access& access);
@@ -79,6 +79,10 @@ class FileCalls {
   /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
   FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
+  /// The inode number that a look-up of the entry `name` of `directory` shows. It records and awaits nothing.
+  std::uint64_t find_entry_inode(const FileState& directory, const std::string& name, const Access& access);
+  /// Throws Error if code outside tasks is about to start the statically linked `location`, which has `path`.
+  void refuse_static_program(const std::string& path, const std::string& location, const Access& access) const;
   std::string locate_directory(const FileState& directory);
   Descriptor open_directory(const FileState& directory, int flags, const Access& access);
   void check_directory_is_writable(const FileState& file);

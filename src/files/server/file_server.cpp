@@ -150,6 +150,7 @@ void FileServer::stop_serving() {
   apply_next_role();
   if (is_installing_) return;
   try {
+    check_unserved_program();
     editor_.install_remaining_copies();
     editor_.record_final_contents();
     editor_.get_output_history().save_final_changes();
@@ -157,7 +158,7 @@ void FileServer::stop_serving() {
     handle_failure_({error.what()});
   } catch (const RetryRequest&) {  // A later epoch writes the files.
   }
-  if (editor_.get_detached_copies().empty()) editor_.get_private_files().remove_files();
+  editor_.get_private_files().remove_files();
 }
 
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
@@ -246,6 +247,15 @@ void FileServer::serve_requests() {
   }
 }
 
+void FileServer::check_unserved_program() const {
+  if (!counters_->has_unserved_program) return;
+  throw Error(
+      fmt::format("code outside tasks starts {} in a container that lacks /proc, {} or a way to reach reprise, so "
+                  "every node and every recovery would repeat its file operations. Start reprise inside the container, "
+                  "or set {}=/ if a repeat is harmless",
+                  counters_->unserved_path.data(), preload_library_name, direct_paths_variable));
+}
+
 void FileServer::perform_maintenance() {
   try {
     calls_.get_fifos().serve_fifos();
@@ -269,8 +279,7 @@ void FileServer::perform_maintenance() {
     editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
     view_.journal.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
-    copies_.extend_inodes(kept_checkpoints.front().position);
-  } catch (const std::exception&) {  // The contents only take up space, and the end of the run updates the inodes.
+  } catch (const std::exception&) {  // The contents only take up space.
   } catch (const RetryRequest&) {    // A later epoch has a writer.
   }
 }
@@ -284,6 +293,7 @@ void FileServer::serve_connection(const Descriptor& connection) {
   FileReply reply;
   int error_number = 0;
   try {
+    check_unserved_program();
     reply = handle_request({header, read_peer(connection).pid, {first_path, first_path + std::strlen(first_path) + 1}});
   } catch (const RetryRequest&) {
     reply.outcome = Outcome::retry;
@@ -485,7 +495,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
     case Operation::get_counters:
-      return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
+      return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
       view_.published_position = caller.position;
       return {};
@@ -831,7 +841,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::canonicalize:
       return calls_.canonicalize_path(path, access);
     case Operation::list_directory:
-      return calls_.list_directory(path, access);
+      return calls_.list_directory(path, flags, access);
     case Operation::make_directory:
       return calls_.make_directory(path, flags, request.value, access);
     case Operation::make_special_file:

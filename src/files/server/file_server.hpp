@@ -70,6 +70,8 @@ class FileServer {
   /// Whether a failed request lacked space in the node's directory. A full working directory is the program's error.
   [[nodiscard]] bool is_node_disk_full(bool has_space_error) const;
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
+  /// Throws Error if Counters::has_unserved_program is set.
+  void check_unserved_program() const;
   void perform_maintenance();
   void apply_next_role();
   /// See Operation::report_task_message.

@@ -385,15 +385,6 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       std::ranges::any_of(versions->second, [](const auto& entry) { return entry.second.is_changed_by_program; })) {
     return true;
   }
-  // An earlier invocation may have changed the file through another link.
-  if (const KeptVersion* kept = journal.find_linked_original(attributes.inode);
-      kept != nullptr && read_file_id(journal.get_inode_path(kept->inode)) == read_file_id(path)) {
-    // An installation that replaces this link must add it to the journal.
-    if (attributes == *kept && file.source == FileSource::original && !usage.original_attributes)
-      usage.original_attributes = attributes;
-    apply_kept_version(file, *kept, access);
-    return true;
-  }
   if (file.source == FileSource::original && !usage.original_attributes) usage.original_attributes = attributes;
   static_cast<FileAttributes&>(file) = attributes;
   file.location = path;

@@ -66,7 +66,6 @@ class FileView {
     std::uint64_t end_position = 0;
     bool was_original = false;     ///< Of a removed file.
     std::uint64_t copied_key = 0;  ///< The content key of the original or the output that this file continues, or 0.
-    bool has_other_links = false;  ///< That original has hard links that the view may not know.
   };
 
   /// The entries of a directory in a store that the run has saved, by name.
@@ -191,17 +190,17 @@ class FileView {
   /// knows when a directory that the program creates really exists.
   [[nodiscard]] std::string get_private_bytecode_cache(const FileState& directory) const;
   void move_private_bytecode_caches(const std::string& old_path, const std::string& new_path) const;
+  [[nodiscard]] bool is_direct(const std::string& path) const;
+  /// Whether another process than the writer knows from the real file that the output `path` exists.
+  bool is_published_for_reader(const std::string& path, const Access& access);
 
  private:
   [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
-  [[nodiscard]] bool is_direct(const std::string& path) const;
   /// Returns null unless the caller is a task, and the program has changed `path` since its launch.
   [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;
   /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
   [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
   [[nodiscard]] bool holds_outputs(const std::string& directory) const;
-  /// Whether another process than the writer knows from the real file that the output `path` exists.
-  bool is_published_for_reader(const std::string& path, const Access& access);
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
   /// throws Error if `is_required`, and otherwise sets `uncertain_path`.

@@ -122,8 +122,6 @@ class InputRecords {
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
   [[nodiscard]] const WriterRecords::Listing* find_listing(std::uint64_t key) const;
-  /// The other working directories in which rank 0 has saved checkpoints of this run.
-  [[nodiscard]] const std::set<std::string>& get_former_directories() const { return former_directories_; }
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }

@@ -394,7 +394,6 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
                                                            change->second.source == FileSource::program &&
                                                            change->second.kind == FileKind::absent)
       change->second.was_original = true;
-    editor_.detach_copy(file.path);
     editor_.set_change(file.path, {FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
                                    file.path, output.position + 1});
   }

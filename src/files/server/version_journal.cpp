@@ -345,8 +345,6 @@ void VersionJournal::insert_version(KeptVersion version) {
   expiring_versions_.erase({version.path, version.version});
   if (!version.content_name.empty() && !version.is_permanent && version.expiry_position != max_position)
     expiring_versions_.emplace(version.path, version.version);
-  if (version.version == 0 && version.link_count > 1 && version.is_permanent)
-    linked_paths_.emplace(version.inode, version.path);
   KeptVersion& entry = versions_[version.path][version.version];
   entry = std::move(version);
 }
@@ -501,11 +499,6 @@ const std::set<std::string>* VersionJournal::find_listing(const std::string& dir
 const FirstAttributes* VersionJournal::find_first_attributes(std::uint64_t key) const {
   const auto attributes = first_attributes_.find(key);
   return attributes == first_attributes_.end() ? nullptr : &attributes->second;
-}
-
-const KeptVersion* VersionJournal::find_linked_original(std::uint64_t inode) const {
-  const auto path = linked_paths_.find(inode);
-  return path == linked_paths_.end() ? nullptr : find_version(path->second, 0);
 }
 
 std::string VersionJournal::get_inode_path(std::uint64_t inode) {

@@ -105,8 +105,6 @@ class VersionJournal {
   [[nodiscard]] const std::map<std::uint64_t, FirstAttributes>& get_first_attributes() const {
     return first_attributes_;
   }
-  /// The original that has `inode` and several hard links, or null.
-  [[nodiscard]] const KeptVersion* find_linked_original(std::uint64_t inode) const;
   /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.
   std::string get_inode_path(std::uint64_t inode);
   /// See CheckpointOutputs.
@@ -200,7 +198,6 @@ class VersionJournal {
   std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
   std::map<std::string, std::map<std::uint64_t, std::set<std::string>>> listings_;
   std::map<std::uint64_t, FirstAttributes> first_attributes_;
-  std::map<std::uint64_t, std::string> linked_paths_;  ///< By inode.
 };
 
 /// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.

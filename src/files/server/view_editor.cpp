@@ -11,12 +11,6 @@
 namespace reprise::files {
 namespace {
 
-/// `change` is another name for the program's file `source`.
-void copy_origin(const FileView::Change& source, FileView::Change& change) {
-  change.copied_key = source.copied_key;
-  change.has_other_links = source.has_other_links;
-}
-
 std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
   return view.get_note_name(fmt::format("final-{}", epoch), path);
 }
@@ -132,7 +126,6 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   keep_for_tasks(
       file, access.caller.position,
       retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
-  if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
   if (file.source == FileSource::original && !file.exists())
     view_.usages[file.path].creation_position = access.caller.position;
@@ -145,9 +138,7 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   }
   if (!file.is_versioned()) return;
   const std::uint64_t position = access.caller.position;
-  view_.keep_version(
-      file, {position, is_moved ? max_position : position, is_moved, is_temporary,
-             retirement == Retirement::modified && file.source == FileSource::original && file.link_count > 1, true});
+  view_.keep_version(file, {position, is_moved ? max_position : position, is_moved, is_temporary, false, true});
   // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
   // result either way, and the next checkpoint syncs the entries.
   const FileView::Usage& usage = view_.usages[file.first_path];
@@ -258,16 +249,6 @@ void ViewEditor::restore_original(const FileState& file, const FileState& source
   retire_entry(file, access, Retirement::modified);
   real_files_.restore_in_place(source.location, file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
-}
-
-void ViewEditor::detach_copy(const std::string& path) {
-  const auto change = view_.changes.find(path);
-  if (change == view_.changes.end() || !change->second.has_other_links ||
-      !read_attributes(change->second.location).exists())
-    return;
-  std::string& location = detached_copies_[change->second.copied_key];
-  unlink(std::exchange(location, private_files_.allocate_location()).c_str());
-  link_or_copy_file(change->second.location, location, view_.format_path(path));
 }
 
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
@@ -415,7 +396,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {.kind = source.kind, .location = location});
   }
-  copy_origin(view_.changes[source.path], view_.changes[destination.path]);
+  view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
   mark_removed(source);
 }
 
@@ -423,7 +404,8 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   if (!source.is_versioned()) {
     replace_file(destination, access, false,
                  [&](const std::string& location) { std::filesystem::create_hard_link(source.location, location); });
-    if (source.source == FileSource::program) copy_origin(view_.changes[source.path], view_.changes[destination.path]);
+    if (source.source == FileSource::program)
+      view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
     return;
   }
   output_history_.prepare_link(source);
@@ -448,8 +430,7 @@ void ViewEditor::keep_original(const std::string& path, const FileView::Change& 
   if (view_.journal.get_recent_epochs().size() > 1 && change.source == FileSource::program)
     back_up_file(view_, path, change.location);
   FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
-  view_.keep_version(original,
-                     {0, 0, true, change.is_temporary, change.has_other_links, change.source == FileSource::program});
+  view_.keep_version(original, {0, 0, true, change.is_temporary, false, change.source == FileSource::program});
 }
 
 void ViewEditor::keep_absent_originals() {

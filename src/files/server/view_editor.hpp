@@ -46,11 +46,6 @@ class ViewEditor {
   void wait_for_linked_outputs(const FileState& file, const Access& access);
   void link_entry(const FileState& source, const FileState& destination, const Access& access);
 
-  /// The last content of each file with Change::has_other_links that has lost its path, by content key.
-  [[nodiscard]] const std::map<std::uint64_t, std::string>& get_detached_copies() const { return detached_copies_; }
-  /// Call this before the file `path` loses that name.
-  void detach_copy(const std::string& path);
-
   /// For the writer, before an output replaces `file` and inherits its `mode`. Undoes the changes of an earlier writer.
   /// With `needs_content`, an original also gets its content back, since the task may be skipped.
   void restore_real_file(const FileState& file, mode_t mode, bool needs_content);
@@ -139,8 +134,7 @@ class ViewEditor {
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};
-  std::deque<std::string> task_state_paths_;  ///< In the order of their TaskStates.
-  std::map<std::uint64_t, std::string> detached_copies_;
+  std::deque<std::string> task_state_paths_;              ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
   std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
   /// The first installed path of each first path and version, during an installation.

@@ -1,0 +1,3 @@
+#include <stdio.h>
+
+int main(void) { return fputs("row\n", fopen("table.txt", "a")) < 0; }
