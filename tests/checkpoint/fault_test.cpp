@@ -53,9 +53,15 @@ void expect_complete_run(SimulatedRun& run, NodeId publisher, std::uint64_t step
   EXPECT_EQ(run.list_files(publisher, "/output"), get_expected_outputs(workload, step));
 }
 
-TEST(CrashTest, PowerLossAtEveryDiskChangeOfTwoCheckpoints) {
-  int index = 0;
-  for (;; ++index) {
+/// The slowest loops over all disk changes are split into this many tests, whose parameter is their first index.
+constexpr int shard_count = 8;
+
+using ShardedCrashTest = ::testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, ShardedCrashTest, ::testing::Range(0, shard_count));
+
+TEST_P(ShardedCrashTest, PowerLossAtEveryDiskChangeOfTwoCheckpoints) {
+  int index = GetParam();
+  for (;; index += shard_count) {
     SCOPED_TRACE(index);
     SimulatedRun run({.seed = static_cast<std::uint64_t>(index)});
     NodeId interrupted_node = 0;
@@ -396,19 +402,27 @@ TEST_P(PublisherFencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
   EXPECT_GT(index, 40);
 }
 
+using ShardedPublisherFencingTest = ::testing::TestWithParam<std::tuple<OutputLocation, int>>;
+INSTANTIATE_TEST_SUITE_P(, ShardedPublisherFencingTest,
+                         ::testing::Combine(::testing::ValuesIn(all_output_locations),
+                                            ::testing::Range(0, shard_count)),
+                         [](const auto& test) {
+                           return get_location_name(std::get<0>(test.param)) + std::to_string(std::get<1>(test.param));
+                         });
+
 // Above 16 nodes, the publisher asks for no confirmation after its first file in a directory.
-TEST_P(PublisherFencingTest, PausedPublisherOfALargeRunChangesNothing) {
+TEST_P(ShardedPublisherFencingTest, PausedPublisherOfALargeRunChangesNothing) {
   constexpr NodeId node_count = 17;
   const Workload workload{.output_directory = "/shared/output"};
   std::vector<NodeId> survivors(node_count - 1);
   std::iota(survivors.begin(), survivors.end(), 1);
-  int index = 0;
-  for (;; ++index) {
+  auto [location, index] = GetParam();
+  for (;; index += shard_count) {
     SCOPED_TRACE(index);
     SimulatedRun run({.node_count = node_count,
                       .workload = workload,
                       .seed = static_cast<std::uint64_t>(index),
-                      .output_location = GetParam()});
+                      .output_location = location});
     run.start_epoch_on_first_nodes(node_count);
     ASSERT_TRUE(run.run_to_step(1));
     pause_at_disk_change(run, index, {0});
@@ -424,15 +438,15 @@ TEST_P(PublisherFencingTest, PausedPublisherOfALargeRunChangesNothing) {
 }
 
 // The paused nodes confirm the old epoch to each other when they resume.
-TEST_P(PublisherFencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
+TEST_P(ShardedPublisherFencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
   const Workload workload{.output_directory = "/shared/output"};
-  int index = 0;
-  for (;; ++index) {
+  auto [location, index] = GetParam();
+  for (;; index += shard_count) {
     SCOPED_TRACE(index);
     SimulatedRun run({.node_count = 9,
                       .workload = workload,
                       .seed = static_cast<std::uint64_t>(index),
-                      .output_location = GetParam()});
+                      .output_location = location});
     const std::vector<NodeId> minority{0, 1, 2, 3};
     run.start_epoch_on_first_nodes(9);
     pause_at_disk_change(run, index, minority);

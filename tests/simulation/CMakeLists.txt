@@ -15,7 +15,7 @@ add_executable(simulate_cluster ${cluster_simulation_sources})
 set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)
 
-reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster COST 90)
+reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster COST 30)
 
 # A few seeds also run under the sanitizers, which make them many times slower.
 reprise_add_command_test(ClusterSimulation.KeepsEveryPromiseForAFewSeeds $<TARGET_FILE:simulate_cluster> --jobs 1 --seed 0 --count 4)

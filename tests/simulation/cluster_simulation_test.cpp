@@ -31,16 +31,40 @@ TEST_P(ClusterSimulationTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(FirstSeed, ClusterSimulationTest, ::testing::Range(0, 400, seeds_per_test),
                          ::testing::PrintToStringParamName());
 
-class ClusterSimulationScheduleTest : public ::testing::TestWithParam<std::string> {};
+struct SeedRange {
+  std::string schedule;
+  int first_seed = 0;
+  int seed_count = 0;
+};
+
+/// Splits the first `total_count` seeds of each of `schedules` into tests of `seed_count` seeds.
+auto split_seeds(const std::vector<std::string>& schedules, int total_count, int seed_count) {
+  std::vector<SeedRange> ranges;
+  for (const std::string& schedule : schedules) {
+    for (int seed = 0; seed < total_count; seed += seed_count) ranges.push_back({schedule, seed, seed_count});
+  }
+  return ::testing::ValuesIn(ranges);
+}
+
+std::string format_range_name(const ::testing::TestParamInfo<SeedRange>& test) {
+  return test.param.schedule + std::to_string(test.param.first_seed);
+}
+
+class ClusterSimulationScheduleTest : public ::testing::TestWithParam<SeedRange> {};
 
 TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
-  EXPECT_GT(simulate_seeds(0, seeds_per_test, GetParam())["faults"], seeds_per_test / 2);
+  const auto& [schedule, first_seed, seed_count] = GetParam();
+  EXPECT_GT(simulate_seeds(first_seed, seed_count, schedule)["faults"], seed_count / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
-                         ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption",
-                                           "slow", "spare", "startup", "concurrent", "shutdown", "rack"),
-                         [](const auto& information) { return information.param; });
+                         split_seeds({"permanent", "rollback", "outage", "publisher", "output", "corruption", "slow",
+                                      "spare"},
+                                     seeds_per_test, seeds_per_test),
+                         format_range_name);
+INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
+                         split_seeds({"startup", "concurrent", "shutdown", "rack"}, seeds_per_test, 10),
+                         format_range_name);
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   const auto summary = simulate_seeds(0, seeds_per_test, "standby");
@@ -53,17 +77,20 @@ TEST(ClusterSimulationResumeTest, AFinishedRunPrintsItsLastLineAgain) {
   for (const int seed : {8292, 20577}) EXPECT_EQ(simulate_seeds(seed, 1)["failures"], 0);
 }
 
-class ClusterSimulationMigrationTest : public ::testing::TestWithParam<std::string> {};
+class ClusterSimulationMigrationTest : public ::testing::TestWithParam<SeedRange> {};
 
 TEST_P(ClusterSimulationMigrationTest, KeepsEveryPromise) {
-  const int seed_count = GetParam() == "mixed" ? 2 * seeds_per_test : seeds_per_test / 2;
-  EXPECT_GT(simulate_seeds(0, seed_count, GetParam(), true)["migrations"], 5 * seed_count);
+  const auto& [schedule, first_seed, seed_count] = GetParam();
+  EXPECT_GT(simulate_seeds(first_seed, seed_count, schedule, true)["migrations"], 5 * seed_count);
 }
 
+INSTANTIATE_TEST_SUITE_P(Mixed, ClusterSimulationMigrationTest,
+                         split_seeds({"mixed"}, 2 * seeds_per_test, seeds_per_test / 2), format_range_name);
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationMigrationTest,
-                         ::testing::Values("mixed", "permanent", "rollback", "outage", "publisher", "output",
-                                           "corruption", "standby"),
-                         [](const auto& information) { return information.param; });
+                         split_seeds({"permanent", "rollback", "outage", "publisher", "output", "corruption",
+                                      "standby"},
+                                     seeds_per_test / 2, seeds_per_test / 2),
+                         format_range_name);
 
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
 
