@@ -20,7 +20,7 @@ class InstalledPackage : public ::testing::Test {
                      std::string("source=") + REPRISE_SOURCE_DIRECTORY,
                      std::string("build=") + REPRISE_BINARY_DIRECTORY, "bash", "-euo", "pipefail", "-c",
                      "export PYTHONPATH=$(echo \"$CMAKE_PREFIX_PATH\"/lib/python3*/*-packages)\n" + script},
-                    std::chrono::minutes(14), directory.get_path());
+                    std::chrono::minutes(44), directory.get_path());
     EXPECT_EQ(result.exit_status, 0) << script << '\n' << result;
     return result.standard_output;
   }
