@@ -105,6 +105,7 @@ void InputLog::load_entries(const std::string& log_path) {
   std::string text;
   std::map<std::string, std::shared_ptr<const Names>> last_listings;
   std::map<std::pair<std::string, std::uint64_t>, std::size_t> listing_counts;
+  std::map<std::string, bool> first_results;
   while (stream >> type >> std::hex >> numbers[0] >> numbers[1] >> numbers[2] >> numbers[3] &&
          std::getline(stream.ignore(), path, '\0') && std::getline(stream, text, '\0').good()) {
     History& history = histories_[path];
@@ -114,7 +115,9 @@ void InputLog::load_entries(const std::string& log_path) {
           history.fingerprint = {numbers[0], numbers[1], static_cast<std::int64_t>(numbers[2]), numbers[3]};
         break;
       case EntryType::lookup: {
-        Interval& positions = history.lookups[numbers[0] != 0];
+        const bool exists = numbers[0] != 0;
+        history.has_both_results_in_one_log |= first_results.try_emplace(path, exists).first->second != exists;
+        Interval& positions = history.lookups[exists];
         if (numbers[2] > positions.last) positions.is_wait = false;
         if (numbers[2] >= positions.last) positions.is_wait |= numbers[3] != 0;
         positions = {std::min(positions.first, numbers[1]), std::max(positions.last, numbers[2]), positions.is_wait};

@@ -47,6 +47,7 @@ class InputLog {
   struct History {
     std::optional<Fingerprint> fingerprint;
     std::array<Interval, 2> lookups;  ///< Indexed by whether the file existed.
+    bool has_both_results_in_one_log = false;
     std::string link_target;
     std::map<std::uint64_t, std::vector<std::shared_ptr<const Names>>> listings;  ///< By position, in their order.
     bool is_changed_by_run = false;

@@ -42,10 +42,11 @@ void RepeatedInputs::record_task_change(const FileState& file) {
 }
 
 void RepeatedInputs::verify_lookup(const std::string& path, bool exists, std::uint64_t position) {
-  const auto& lookups = log_.get_history(path).lookups;
-  const InputLog::Interval& opposite = lookups[!exists];
-  if (!opposite.contains(position) || lookups[exists].contains(position) || read_attributes(path).exists() != exists)
-    return;
+  const InputLog::History& history = log_.get_history(path);
+  const InputLog::Interval& opposite = history.lookups[!exists];
+  // If only a slower node had this result, rank 0 may have printed lines that follow from the other one.
+  const bool is_known = history.has_both_results_in_one_log && history.lookups[exists].contains(position);
+  if (!opposite.contains(position) || is_known || read_attributes(path).exists() != exists) return;
   if (position != opposite.last || (!opposite.is_wait && !log_.has_mark(Mark::appeared, path)))
     refuse_change(path, exists ? added_file_cause : "it is missing");
 }
