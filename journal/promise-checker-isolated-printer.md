@@ -20,6 +20,6 @@ immediate repeat of that line, and nothing else.
 ## A record without demotions
 
 `Promises.HoldWithMigrationAndSharedOutput` once kept every promise under a load of about 50, and failed because its record had no demotion. Other runs have
-5 to 12. The cause is unknown. A driver that kills further programs until one is recorded worked in three forced trials, and was not kept. The second reader
+5 to 12. flaky-tests.md has the likely cause. A driver that kills further programs until one is recorded worked in three forced trials, and was not kept. The second reader
 found that the failed run had enough consecutive recoveries, and that a new follower had started before the demotion's timeout. So the demotions were probably
 refused, and more kills would hide that or not help. A refused demotion costs time and changes no result.

@@ -1,0 +1,65 @@
+# Tests that failed now and then
+
+**Problem.** Three of five submissions were refused by CI. Each cause below comes from a CI log, from `scripts/repeat_tests.py`, or from
+1,413 tests run 24 at a time on 3 cores, of which none failed because of that load.
+
+## A record without demotions
+
+`Promises.HoldWithMigrationAndSharedOutput` requires a demoted program that becomes active again, and its driver never arranged for one.
+The recorder calls `collect_statistics` every 50 steps, and a program that has done so since the last checkpoint exits instead of standing by,
+as the manual says. The faults come every 50 to 59 steps, so successive ones have a similar phase, and a counted demotion needs two recoveries in a row.
+
+| Checkpoints | Runs | Demotions refused | Counted in a record |
+| --- | --- | --- | --- |
+| Every 0.3 s | 5 | 19 of 129 | 12 to 13 |
+| Only the requested ones, as on a slow disk | 3 | 43 of 76 | 5 to 9 |
+
+A record with none did not recur in 13 runs, so this cause is inferred. The only other loss in those runs was the demotion's timeout of 0.5 s,
+in 6 of those 129. By reading, the other paths are a paused agent, a missing follower, and a second failure before the next checkpoint.
+The driver now adds 250 steps without that call, with two kills. The earlier steps, faults and seeds are unchanged, and nothing is repeated.
+
+**Wrong guesses.** The detector of written files never refused a demotion. Demotions that failed on all nodes at once looked like a crash, and were these refusals.
+
+## A wrong answer
+
+`limits-recovery-finds-added-file` failed in 3 of 32 runs. A slower node had looked for the file after the user had created it. The recovery merged the nodes' logs,
+found both results at that position, and accepted either, although rank 0 had printed a line from the first. Both now count only if one log has both.
+40 of 40 runs pass, and limits-recovery-trusts-lookup-of-slower-node forces the order.
+
+## Other causes
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `Explain.NamesTheDumpOfCoastalWithoutAHint` | 1 of 4 | Load caused migrations, whose mismatches pushed the dump from row 18 out of the 20 shown | Static placement |
+| Four schedules of the cluster simulation, and `PausedPublisherOfALargeRun` | 5 timeouts in one CI run | Up to 160 s of computation in one test, against timeouts of 240 and 300 s | Shards with the same seeds and limits |
+| `LongStream.NeverRepeatingShortLivedSubsets` | 0 of 4 at twofold overload | 40 s of CPU, and started last. The earlier failures did not recur | One test for each placement, started early |
+| `FetchContentBuildsThreeLanguages` | 1 of 1 on 2 cores | 286 of 379 files were built at its timeout of 14 minutes | 44 minutes |
+| `StandardOutput`, two tests | None seen | A sleep of 1 s stood for a saved line count | They wait for that count |
+| Three of `Promises.HoldOutsideTasks` | Passed without root | `unittest` exits with status 0 after a skip | CTest reports the skip |
+
+`ARedirectionOfAWrapperContinuesAfterARecovery` and `WaitsAndSaysSoIfAllCopiesAreLost` looked flaky, but failed in every run between a change and the update of their expectations.
+The former and `ChangedOrShorterProgramIsRefused` then passed 12 of 12 runs under load. Each `operator-old-disk` case passed 17 of 17, five of them ten at a time on one core.
+Their earlier timeouts remain unexplained. A node that starts after their `--startup-timeout` of 2 s could miss the whole run.
+
+## Timed tests
+
+These compared measured times, and now count. The last column has the result with the fix reverted.
+
+| Test | Counts | Now | Limit | Reverted |
+| --- | --- | --- | --- | --- |
+| layer-log-line-slows-launches | Requests | 3,462 | 30,000 | 2,288,856 |
+| stress-many-continued-files | Growth of `readlink` and `getdents64` | 10 times | 20 | 80 |
+| histories-reading-parent-delays-start | Added sleeps | 0 | 100 | 1,037 |
+| `Migration.DurationLeavesOutTheWait` | Tasks, through its clock | | 300 | 834 |
+| branches-kept-descriptor-slows-tasks | Added requests | 78 | 1,000 | Not run |
+| branches-kept-descriptor-slows-concurrent-launches | Added requests | 202 | 10,000 | Not run |
+| layer-growing-input-copied-each-step | MiB written | 406 | 1,200 | Not run |
+| layer-header-update-copies-file | MiB written | 106 | 300 | Not run |
+| layer-many-inputs-copied-at-each-open | MiB written | 326 | 960 | Not run |
+| engine-long-task-limit-serializes | Concurrent tasks | 5.3 | At least 2 | Not run |
+
+The snapshots that caused five of those bugs no longer exist, so their limits follow from the sizes in the bugs' reports.
+Tracing all file calls of stress-many-continued-files took 32 s instead of 9 s.
+
+**Kept.** exits-early-exit-waits-30-seconds and files-former-coordinator-stalls detect a timer of 30 s by limits of 20 and 13 s, and have no operation to count.
+The `engine-*-delays-stop` cases spend most of their time in the stop that they test. Their sleeps, like most others in the cases, are the timing of the fault.
