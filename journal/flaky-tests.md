@@ -34,6 +34,7 @@ found both results at that position, and accepted either, although rank 0 had pr
 | Four schedules of the cluster simulation, and `PausedPublisherOfALargeRun` | 5 timeouts in one CI run | Up to 160 s of computation in one test, against timeouts of 240 and 300 s | Shards with the same seeds and limits |
 | `LongStream.NeverRepeatingShortLivedSubsets` | 0 of 4 at twofold overload | 40 s of CPU, and started last. The earlier failures did not recur | One test for each placement, started early |
 | `FetchContentBuildsThreeLanguages` | 1 of 1 on 2 cores | 286 of 379 files were built at its timeout of 14 minutes | 44 minutes |
+| Eight of `IdentityTest` and `CodeFileTest` | 16 of 16, but none under overload | The kill came before the third look-up of the gate file, so the recovery refused its removal | The program looks three times before it reports its pause |
 | `StandardOutput`, two tests | None seen | A sleep of 1 s stood for a saved line count | They wait for that count |
 | Three of `Promises.HoldOutsideTasks` | Passed without root | `unittest` exits with status 0 after a skip | CTest reports the skip |
 

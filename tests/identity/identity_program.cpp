@@ -46,6 +46,8 @@ int main(int argument_count, char** arguments) {
     runtime.register_loop_state(step, weight);
     if (step == 10) {
       runtime.wait(runtime.request_checkpoint());
+      // A recovery accepts the removal of the file as the end of a wait, which takes three look-ups.
+      for (int count = 0; count < 3; ++count) std::ignore = access("pause", F_OK);
       std::ofstream("paused") << getpid();
       while (access("pause", F_OK) == 0) usleep(10000);
     }
