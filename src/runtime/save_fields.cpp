@@ -101,6 +101,7 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
   };
   const bool is_legacy_call = is_replaying_legacy_call();
   call_with_store_errors("save_fields", site, path, [&] {
+    if (!frontend_->accepts_netcdf_extension) zarr::check_store_extension(path);
     if (fields.size() > detail::max_access_count) {
       throw Error(fmt::format("{} fields exceed the limit of {}", fields.size(), detail::max_access_count));
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <bit>
@@ -98,9 +99,21 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
   return array;
 }
 
+void check_store_extension(std::string_view path) {
+  const std::string extension = Path(path).extension();
+  for (const char* netcdf_extension : {".nc", ".nc3", ".nc4", ".cdf", ".ncdf", ".netcdf"}) {
+    if (strcasecmp(extension.c_str(), netcdf_extension) != 0) continue;
+    throw Error(
+        fmt::format("the extension {} denotes a NetCDF file, but a Zarr store is a directory; use the extension .zarr, "
+                    "and convert the store with xarray.open_zarr(STORE).to_netcdf(FILE)",
+                    extension));
+  }
+}
+
 void write_store(std::string path, const Store& store,
                  const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements) {
   while (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  check_store_extension(path);
   const auto outputs = create_local_output_service();
   for (const auto& [name, text] : format_metadata(store)) outputs->stage_directory_part(0, path, {1, {{name, text}}});
   for (std::size_t array_index = 0; array_index < store.arrays.size(); ++array_index) {

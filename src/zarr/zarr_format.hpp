@@ -81,6 +81,8 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values = tru
 MetadataFiles read_metadata(const Path& path);
 Store parse_metadata(const MetadataFiles& files);
 
+/// Throws if the extension of `path` is one of NetCDF, so that its readers would expect a file instead of a store.
+void check_store_extension(std::string_view path);
 /// Writes a whole store from this process, atomically. `read_elements` returns the bytes of a range of an array.
 void write_store(std::string path, const Store& store,
                  const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements);

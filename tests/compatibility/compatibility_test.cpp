@@ -153,5 +153,24 @@ TEST(ReleasedSharedLoop, ResumesTwiceWithTheSharingOfItsVariables) {
   }
 }
 
+// create-netcdf-extension-fixture.sh made this run.
+TEST(ReleasedStoreRun, ResumesTwiceWithItsNetcdfExtension) {
+  if (std::string_view(REPRISE_PYTHON).empty()) GTEST_SKIP() << "the Python package is not built";
+  const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
+  const TemporaryDirectory directory;
+  const fs::path archive = sources / "0.5.0/netcdf-extension.tar.xz";
+  ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+  copy(sources / "netcdf_extension_program.py", directory.get_path());
+  for (const char* step_count : {"2", "3"}) {
+    const CommandResult result =
+        run_command({"env", ("PYTHONPATH=" REPRISE_PYTHON_PATH), get_program_path("reprise"), "run",
+                     "--run-directory=run", "--resume", "--accept-changed-program", "--nodes=2", "--workers=1", "--",
+                     REPRISE_PYTHON, "-B", "netcdf_extension_program.py", step_count},
+                    default_timeout, directory.get_path());
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+  EXPECT_TRUE(exists(directory / "state_2.nc/level/0"));
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -176,6 +176,10 @@ TEST_F(ReleasedLoop, RefusesAJumpPastAnOpenFileAndExportsTheFields) {
   EXPECT_EQ(result.standard_output, "");
   EXPECT_THAT(result.standard_error, HasSubstr("wind.txt is open at the start of the loop"));
   EXPECT_THAT(result.standard_error, HasSubstr("`reprise export`"));
+  const CommandResult refused = run_command({get_program_path("reprise"), "export", "--run-directory=run", "state.nc"},
+                                            default_timeout, directory / "long");
+  EXPECT_THAT(refused.standard_error, HasSubstr("use the extension .zarr"));
+  EXPECT_FALSE(exists(directory / "long/state.nc"));
   const CommandResult exported =
       run_command({get_program_path("reprise"), "export", "--run-directory=run", "state.zarr"}, default_timeout,
                   directory / "long");

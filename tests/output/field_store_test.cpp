@@ -235,6 +235,27 @@ TEST_F(FieldStoreTest, MisuseIsRefusedWithTheCallSiteAndTheCause) {
       "");
 }
 
+TEST_F(FieldStoreTest, PathWithANetcdfExtensionIsRefused) {
+  const auto save_stores = [&](Runtime& runtime) {
+    const State state(runtime, 2);
+    for (const char* name : {"a.nc", "a.NC", "a.nc/", "a.zarr.nc3", "a.nc4", "a.cdf", "a.ncdf", "a.netcdf"}) {
+      EXPECT_THAT(
+          [&] {
+            runtime.save_fields((directory / name).string(), {{"label", state.label}});
+          },
+          ThrowsMessage<Error>(AllOf(HasSubstr("denotes a NetCDF file"), HasSubstr("use the extension .zarr"))))
+          << name;
+    }
+    for (const char* name : {"a.nc.zarr", "b.nc/sync"})
+      runtime.save_fields((directory / name).string(), {{"label", state.label}});
+  };
+  EXPECT_EQ(run_program(create_config(2), save_stores), "");
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path()))
+    names.push_back(entry.path().filename());
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("a.nc.zarr", "b.nc"));
+}
+
 TEST_F(FieldStoreTest, MissingOrTruncatedChunkIsAnError) {
   save_state(create_sequential_config(), path, 1);
   const auto load_state = [&](Runtime& runtime) { runtime.load_fields(path, State(runtime, 2).fields); };
