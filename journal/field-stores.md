@@ -74,3 +74,18 @@ with Blosc and 32 workers:
 | One | 4.1 s, 16 GB | 0.73 s, 1.1 GB |
 | 64 blocks of rows | 0.14 s, 0.8 GB | 0.15 s, 0.8 GB |
 | 64 blocks of columns | 0.64 s, 0.9 GB | 0.28 s, 1.4 GB |
+
+## One record
+
+`select_record` removes the leading dimension from an array, so the pieces, the checks and the missing values are those of a whole array. Only the chunk's name and the
+slice of its decoded bytes differ. A load listed every chunk twice, for the stamps and for keys of another layout, and the stamps are in the wait log. With a
+record, node 0 looks up that record's chunks by name, and searches an array for other keys only if one of them is missing. On 2 nodes of a loaded machine, a load of 512 bytes took
+19 to 25 ms from a store of 10 records, and 18 to 26 ms from one of 10,000. A store with omitted chunks still pays for the search.
+
+The record has task types of its own, and travels in the metadata of `LoadArguments`, so the digests of earlier runs stay the same.
+
+## The extension `.nc`
+
+`save_fields("state.nc")` created a directory that no NetCDF reader opens, and is now refused. A run of 0.5.0 has that path in its digest, and so cannot
+correct it. Accepting the path during a fast-forward was the first idea, but a program that catches the error would then take another branch in a recovery.
+Checkpoints therefore record whether an earlier version started the run.

@@ -68,6 +68,12 @@ void reprise_load_fields(const char* path, const reprise_named_field* fields, si
   });
 }
 
+void reprise_load_record(const char* path, const reprise_named_field* fields, size_t field_count, int64_t record) {
+  call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    state.runtime.load_fields(check_text(path, "path"), convert_fields(fields, field_count), record, site);
+  });
+}
+
 double reprise_load_attribute(const char* path, const char* name) {
   return call_runtime(__func__, [&](BindingState& state, CallSite site) {
     Attributes attributes = state.runtime.describe_store(check_text(path, "path"), site).attributes;

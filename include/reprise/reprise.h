@@ -198,6 +198,8 @@ void reprise_save_fields(const char* path, const reprise_named_field* fields, si
                          const reprise_attribute* attributes, size_t attribute_count);
 /// Blocks, and reads `fields` from a Zarr store under any partition.
 void reprise_load_fields(const char* path, const reprise_named_field* fields, size_t field_count);
+/// The same for the index `record`, from 0, of the leading dimension of each array. The fields lack that dimension.
+void reprise_load_record(const char* path, const reprise_named_field* fields, size_t field_count, int64_t record);
 /// Blocks, and returns a numeric attribute of a Zarr store.
 double reprise_load_attribute(const char* path, const char* name);
 

@@ -116,6 +116,9 @@ class Runtime {
   /// Blocks, reads the fields from a Zarr store under any partition, and returns the store's attributes.
   Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                          CallSite site = CallSite::get_current());
+  /// The same for the index `record`, from 0, of the leading dimension of each array. The fields lack that dimension.
+  Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields, std::int64_t record,
+                         CallSite site = CallSite::get_current());
   /// Blocks.
   StoreDescription describe_store(std::string_view path, CallSite site = CallSite::get_current());
 

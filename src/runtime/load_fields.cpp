@@ -40,6 +40,12 @@ struct LoadArguments {
   }
 };
 
+struct RecordArguments {
+  std::string path;
+  std::int64_t record = 0;
+  static auto get_fields(auto& self) { return std::tie(self.path, self.record); }
+};
+
 /// The bytes of the scalars that stand for a missing value in a store, and of the one that does in the field.
 struct Replacement {
   std::vector<std::string> missing_values;
@@ -58,6 +64,8 @@ using storage::StoreView;
 constexpr Placement coordinator_placement{0, 1};
 
 constexpr const char* stamps_key = "stamps";
+/// The entry of the metadata in LoadArguments with the decimal index of the record. Absent for a whole array.
+constexpr const char* record_key = "record";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -78,37 +86,84 @@ ChunkStamp read_chunk_stamp(const Path& store, const std::string& name) {
   return {detail::hash_name(name), status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
 
+/// Returns the sorted stamps of the chunks that `list_names` returns, as bytes.
+std::string encode_chunk_stamps(const Path& store, const std::function<std::vector<std::string>()>& list_names) {
+  std::vector<ChunkStamp> stamps;
+  try {
+    for (const std::string& name : list_names()) stamps.push_back(read_chunk_stamp(store, name));
+  } catch (const std::exception&) {
+    stamps = {ChunkStamp{unlisted_hash}};
+  }
+  std::ranges::sort(stamps);
+  return std::string(view_elements(stamps));
+}
+
+template <class T>
+void set_encoded_result(const TaskContext& context, const T& value) {
+  const std::string bytes = storage::encode(value);
+  context.set_result(std::as_bytes(std::span(bytes)));
+}
+
 /// The arguments are the path of the store and the names of arrays. Returns the stamps of each array.
 void list_chunk_stamps(const TaskContext& context) {
   const auto names = storage::decode<std::vector<std::string>>(view_elements(context.get_arguments()));
   const Path store = names.front();
   std::vector<std::string> lists;
   for (const std::string& name : std::span(names).subspan(1)) {
-    std::vector<ChunkStamp> stamps;
-    try {
+    lists.push_back(encode_chunk_stamps(store, [&] {
+      std::vector<std::string> chunk_names;
       for (const Path& path : zarr::list_chunk_entries(store / name))
-        stamps.push_back(read_chunk_stamp(store, path.lexically_relative(store)));
-    } catch (const std::exception&) {
-      stamps = {ChunkStamp{unlisted_hash}};
-    }
-    std::ranges::sort(stamps);
-    lists.emplace_back(view_elements(stamps));
+        chunk_names.push_back(path.lexically_relative(store));
+      return chunk_names;
+    }));
   }
-  const std::string bytes = storage::encode(lists);
-  context.set_result(std::as_bytes(std::span(bytes)));
+  set_encoded_result(context, lists);
 }
 
-void read_store_view(const TaskContext& context) {
-  const Path path = view_elements(context.get_arguments());
+zarr::Array parse_loaded_array(const LoadArguments& arguments) {
+  const zarr::MetadataFiles& metadata = arguments.view.metadata;
+  const zarr::Array array = zarr::parse_metadata(metadata).arrays.at(0);
+  const auto record = metadata.find(record_key);
+  return record == metadata.end() ? array : zarr::select_record(array, std::stoll(record->second));
+}
+
+/// The arguments are the LoadArguments of each array. Returns the stamps of their records, and lists no directory.
+void list_record_stamps(const TaskContext& context) {
+  std::vector<std::string> lists;
+  for (const LoadArguments& load :
+       storage::decode<std::vector<LoadArguments>>(view_elements(context.get_arguments()))) {
+    const Path store = load.path;
+    lists.push_back(encode_chunk_stamps(store, [&] {
+      const zarr::Array array = parse_loaded_array(load);
+      std::vector<std::string> chunk_names;
+      for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
+        const std::string name = array.get_chunk_name(chunk);
+        if (zarr::check_existence(store / name)) chunk_names.push_back(name);
+      }
+      return chunk_names;
+    }));
+  }
+  set_encoded_result(context, lists);
+}
+
+StoreView read_view(const Path& path, std::optional<std::int64_t> record) {
   StoreView view;
   try {
-    view = {zarr::read_metadata(path), 0, ""};
+    view = {zarr::read_metadata(path, record), 0, ""};
     view.metadata[zarr::all_conventions_key] = "";
   } catch (const Error& error) {
     view.error = error.what();
   }
-  const std::string bytes = storage::encode(view);
-  context.set_result(std::as_bytes(std::span(bytes)));
+  return view;
+}
+
+void read_store_view(const TaskContext& context) {
+  set_encoded_result(context, read_view(view_elements(context.get_arguments()), std::nullopt));
+}
+
+void read_record_view(const TaskContext& context) {
+  const auto arguments = storage::decode<storage::RecordArguments>(view_elements(context.get_arguments()));
+  set_encoded_result(context, read_view(arguments.path, arguments.record));
 }
 
 /// Returns 0 if this node does not see the same chunks as node 0.
@@ -135,7 +190,7 @@ void load_piece(const TaskContext& context) {
   const std::span destination(static_cast<std::byte*>(context.views[0].data),
                               context.views[0].size * context.access_types[0].element.size);
   try {
-    zarr::Array array = zarr::parse_metadata(arguments.view.metadata).arrays.at(0);
+    zarr::Array array = parse_loaded_array(arguments);
     array.component_count = context.access_types[0].element.size / array.get_scalar_size();
     if (std::error_code ignored; !exists(path / array.name, ignored)) throw DifferentChunk{};
     const std::size_t piece = arguments.first_piece + context.point;
@@ -172,6 +227,8 @@ constexpr TaskType nan_replacement_task = define_internal_task("replace_nans", r
 constexpr TaskType replacement_task = define_internal_task("replace_missing_values", replace_missing_values);
 constexpr TaskType store_view_task = define_internal_task("describe_store", read_store_view, ElementType{});
 constexpr TaskType stamp_task = define_internal_task("list_chunks", list_chunk_stamps, ElementType{});
+constexpr TaskType record_view_task = define_internal_task("describe_record", read_record_view, ElementType{});
+constexpr TaskType record_stamp_task = define_internal_task("list_record_chunks", list_record_stamps, ElementType{});
 constexpr TaskType load_task = define_internal_task("load_fields", load_piece, element_type_of<std::uint32_t>);
 
 /// The program may have saved the store. Until the result is destroyed, a resume also waits for the earlier outputs.
@@ -184,10 +241,18 @@ constexpr TaskType load_task = define_internal_task("load_fields", load_piece, e
   return end_read;
 }
 
-StoreView fetch_store_view(Runtime& runtime, std::string_view path, CallSite site) {
-  const DynamicFuture view = runtime.launch_dynamic(
-      store_view_task, {.arguments = std::as_bytes(std::span(path)), .placement = coordinator_placement}, site);
-  return storage::decode<StoreView>(runtime.wait_dynamic(view, site));
+/// Runs `task` on node 0, and waits for its encoded result.
+template <class Result>
+Result fetch_result(Runtime& runtime, const TaskType& task, std::string_view arguments, CallSite site) {
+  const DynamicFuture result = runtime.launch_dynamic(
+      task, {.arguments = std::as_bytes(std::span(arguments)), .placement = coordinator_placement}, site);
+  return storage::decode<Result>(runtime.wait_dynamic(result, site));
+}
+
+StoreView fetch_store_view(Runtime& runtime, std::string_view path, std::optional<std::int64_t> record, CallSite site) {
+  if (!record) return fetch_result<StoreView>(runtime, store_view_task, path, site);
+  const storage::RecordArguments arguments{std::string(path), *record};
+  return fetch_result<StoreView>(runtime, record_view_task, storage::encode(arguments), site);
 }
 
 zarr::Store parse_store_view(const StoreView& view) {
@@ -251,9 +316,29 @@ struct MatchedArray {
   Replacement replacement;
 };
 
-/// Returns the array of `store` for `field`. Throws Error unless it has the field's type and shape.
+/// Returns the subject of an error about the shape of `array`.
+std::string format_array_name(const zarr::Array& array) {
+  if (!array.record) return fmt::format("\"{}\"", array.name);
+  const std::string& dimension = array.record->dimension;
+  return fmt::format("a record of \"{}\" along its leading dimension{}", array.name,
+                     dimension.empty() ? "" : " \"" + dimension + '"');
+}
+
+/// Throws Error if the records of `arrays` are along dimensions of different names.
+void check_record_dimensions(const std::vector<MatchedArray>& arrays) {
+  const zarr::Array* first = nullptr;
+  for (const auto& [array, replacement] : arrays) {
+    if (array.record->dimension.empty()) continue;
+    if (first == nullptr) first = &array;
+    if (array.record->dimension == first->record->dimension) continue;
+    throw Error(fmt::format(R"("{}" has the leading dimension "{}", but "{}" has "{}"; load them in separate calls)",
+                            first->name, first->record->dimension, array.name, array.record->dimension));
+  }
+}
+
+/// Returns the array of `store` for `field`, or its `record`. Throws Error unless it has the field's type and shape.
 MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field,
-                         bool is_legacy) {
+                         std::optional<std::int64_t> record, bool is_legacy) {
   zarr::Array expected = describe_field(frontend, field);
   const auto entry = std::ranges::find(store.arrays, field.name, &zarr::Array::name);
   if (entry == store.arrays.end()) {
@@ -263,6 +348,14 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   }
   zarr::Array array = *entry;
   zarr::check_readable(array);
+  if (record) {
+    array = zarr::select_record(array, *record);
+    const std::string& dimension = array.record->dimension;
+    if (!dimension.empty() && std::ranges::count(field.dimensions, dimension) != 0) {
+      throw Error(fmt::format(R"("{}" has no record dimension: its leading dimension "{}" is one of the field)",
+                              field.name, dimension));
+    }
+  }
   if (!array.is_foreign && array.data_type == "|u1" && !array.attributes.contains(zarr::element_type_attribute))
     expected = describe_untyped_field(frontend, field);
   if (array.is_writer_unknown && array.encoding.decoded_type != array.data_type) refuse_unknown_writer(array);
@@ -276,7 +369,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
       expected.component_count == 1 || (!array.shape.empty() && array.shape.back() == expected.component_count);
   if (field.shape.empty() ? array.get_scalar_count() != expected.get_scalar_count() || !has_components
                           : array.shape != expected.shape) {
-    throw Error(fmt::format("\"{}\" has the shape ({}), but the field has ({})", field.name,
+    throw Error(fmt::format("{} has the shape ({}), but the field has ({})", format_array_name(array),
                             fmt::join(array.shape, ", "), fmt::join(expected.shape, ", ")));
   }
   for (std::size_t index = 0; index < field.dimensions.size(); ++index) {
@@ -284,7 +377,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     if (dimension == array.dimensions.end() ||
         (index < array.dimensions.size() && array.dimensions[index] == *dimension))
       continue;
-    throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", field.name,
+    throw Error(fmt::format("{} has the dimensions ({}), but the field has ({})", format_array_name(array),
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
   if (array.is_foreign || cf::is_packed(array.attributes))
@@ -386,11 +479,57 @@ class ArrayLoad {
   Future<std::vector<std::uint32_t>> are_loaded_;
 };
 
+LoadArguments create_load_arguments(std::string_view path, const StoreView& view, const std::string& name,
+                                    std::optional<std::int64_t> record) {
+  StoreView array_view{{*view.metadata.find(name + "/.zarray")}, view.modification_time, ""};
+  if (const auto writer = view.metadata.find(name + zarr::writer_suffix); writer != view.metadata.end())
+    array_view.metadata.insert(*writer);
+  if (record) array_view.metadata[record_key] = std::to_string(*record);
+  return {std::string(path), array_view};
+}
+
+Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string_view path,
+                       const std::vector<NamedField>& named_fields, std::optional<std::int64_t> record, CallSite site) {
+  const std::vector<NamedField> fields = arrange_grid_fields(frontend, named_fields);
+  auto end_read = begin_store_read(frontend);
+  const StoreView view = fetch_store_view(runtime, path, record, site);
+  zarr::Store store;
+  std::vector<MatchedArray> arrays;
+  call_with_store_errors("load_fields", site, path, [&] {
+    store = parse_store_view(view);
+    for (const NamedField& field : fields)
+      arrays.push_back(match_array(frontend, store, field, record, view.is_legacy()));
+    if (record) check_record_dimensions(arrays);
+  });
+  std::vector<LoadArguments> arguments;
+  std::vector<std::string> names{std::string(path)};
+  for (const NamedField& field : fields) {
+    arguments.push_back(create_load_arguments(path, view, field.name, record));
+    names.push_back(field.name);
+  }
+  std::vector<std::string> stamps;
+  if (!view.is_legacy()) {
+    stamps = fetch_result<std::vector<std::string>>(runtime, record ? record_stamp_task : stamp_task,
+                                                    record ? storage::encode(arguments) : storage::encode(names), site);
+  }
+  std::vector<ArrayLoad> loads;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (!stamps.empty()) arguments[index].view.metadata[stamps_key] = std::move(stamps[index]);
+    loads.emplace_back(runtime, frontend, fields[index], arrays[index], std::move(arguments[index]), site);
+  }
+  for (ArrayLoad& load : loads) load.finish_load();
+  loads.clear();
+  std::move(end_read).Invoke();
+  frontend.call_backend([](Backend& backend) { return backend.request_checkpoint({}, true); });
+  frontend.has_loaded_store = true;
+  return store.attributes;
+}
+
 }  // namespace
 
 StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
   const auto end_read = begin_store_read(*frontend_);
-  const StoreView view = fetch_store_view(*this, path, site);
+  const StoreView view = fetch_store_view(*this, path, std::nullopt, site);
   zarr::Store store;
   call_with_store_errors("describe_store", site, path, [&] { store = parse_store_view(view); });
   StoreDescription description{store.attributes, {}};
@@ -399,39 +538,12 @@ StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
 }
 
 Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, CallSite site) {
-  const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
-  auto end_read = begin_store_read(*frontend_);
-  const StoreView view = fetch_store_view(*this, path, site);
-  zarr::Store store;
-  std::vector<MatchedArray> arrays;
-  call_with_store_errors("load_fields", site, path, [&] {
-    store = parse_store_view(view);
-    for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field, view.is_legacy()));
-  });
-  std::vector<std::string> stamps;
-  if (!view.is_legacy()) {
-    std::vector<std::string> names{std::string(path)};
-    std::ranges::transform(fields, std::back_inserter(names), &NamedField::name);
-    const std::string bytes = storage::encode(names);
-    const DynamicFuture lists = launch_dynamic(
-        stamp_task, {.arguments = std::as_bytes(std::span(bytes)), .placement = coordinator_placement}, site);
-    stamps = storage::decode<std::vector<std::string>>(wait_dynamic(lists, site));
-  }
-  std::vector<ArrayLoad> loads;
-  for (std::size_t index = 0; index < fields.size(); ++index) {
-    StoreView array_view{{*view.metadata.find(fields[index].name + "/.zarray")}, view.modification_time, ""};
-    if (const auto writer = view.metadata.find(fields[index].name + zarr::writer_suffix); writer != view.metadata.end())
-      array_view.metadata.insert(*writer);
-    if (!stamps.empty()) array_view.metadata[stamps_key] = std::move(stamps[index]);
-    loads.emplace_back(*this, *frontend_, fields[index], arrays[index], LoadArguments{std::string(path), array_view},
-                       site);
-  }
-  for (ArrayLoad& load : loads) load.finish_load();
-  loads.clear();
-  std::move(end_read).Invoke();
-  frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}, true); });
-  frontend_->has_loaded_store = true;
-  return store.attributes;
+  return load_arrays(*this, *frontend_, path, named_fields, std::nullopt, site);
+}
+
+Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, std::int64_t record,
+                                CallSite site) {
+  return load_arrays(*this, *frontend_, path, named_fields, record, site);
 }
 
 }  // namespace reprise

@@ -46,7 +46,8 @@ Decompressor find_decompressor(const std::string& name) {
 }
 
 std::string decode_chunk(const Array& array, const std::string& name, std::optional<std::string> content) {
-  const std::size_t size = array.get_chunk_bytes();
+  // The records of a missing chunk are equal, so one suffices.
+  const std::size_t size = array.get_chunk_bytes() * (array.record && content ? array.record->records_per_chunk : 1);
   if (!content && array.fill_value.empty()) {
     throw Error(fmt::format(
         "the chunk {} is missing: the store is incomplete, or zarr has assigned to it without write_empty_chunks=True",
@@ -66,6 +67,20 @@ std::string decode_chunk(const Array& array, const std::string& name, std::optio
   return bytes;
 }
 
+/// Returns the scalars of the record of `array` in a decoded `chunk`.
+std::string extract_record(const Array& array, std::string chunk) {
+  const std::size_t size = array.get_chunk_bytes();
+  if (!array.record || chunk.size() == size) return chunk;
+  const std::size_t record_count = array.record->records_per_chunk;
+  const std::size_t index = array.record->index % record_count;
+  if (!array.is_column_major) return chunk.substr(index * size, size);
+  const std::size_t scalar_size = array.get_scalar_size();
+  std::string bytes(size, '\0');
+  for (std::size_t offset = 0; offset < size; offset += scalar_size)
+    chunk.copy(&bytes[offset], scalar_size, offset * record_count + index * scalar_size);
+  return bytes;
+}
+
 }  // namespace
 
 void check_readable(const Array& array) {
@@ -82,7 +97,7 @@ void read_piece(const Array& array, const Box& piece, std::span<std::byte> desti
   const std::size_t scalar_size = array.get_scalar_size();
   for_each_chunk(array, piece, [&](std::size_t chunk, const Box& box) {
     const std::string name = array.get_chunk_name(chunk);
-    const std::string bytes = decode_chunk(array, name, read_chunk(name));
+    const std::string bytes = extract_record(array, decode_chunk(array, name, read_chunk(name)));
     for_each_common_run(
         box, array.is_column_major, piece, [&](std::size_t source, std::size_t target, std::size_t length) {
           std::memcpy(&destination[target * scalar_size], &bytes[source * scalar_size], length * scalar_size);

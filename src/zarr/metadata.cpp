@@ -268,8 +268,19 @@ void read_attributes(const Path& store, const std::string& owner, MetadataFiles&
     throw Error(name + " is missing, although .zmetadata lists attributes in it");
 }
 
+/// Whether `array` has the index `record`, and the file of one of its chunks is missing.
+bool has_missing_chunk(const Path& store, const Array& array, std::int64_t record) {
+  if (array.shape.empty() || record < 0 || std::cmp_greater_equal(record, array.shape.front())) return false;
+  const Array selected = select_record(array, record);
+  for (std::size_t chunk = 0; chunk < selected.get_chunk_count(); ++chunk) {
+    if (!check_existence(store / selected.get_chunk_name(chunk))) return true;
+  }
+  return false;
+}
+
 /// Adds nothing if the entry `name` of the store is no array.
-void read_array_metadata(const Path& store, const std::string& name, MetadataFiles& files) {
+void read_array_metadata(const Path& store, const std::string& name, std::optional<std::int64_t> record,
+                         MetadataFiles& files) {
   if (check_existence(store / name / "zarr.json"))
     throw Error(name + "/zarr.json has version 3 of the Zarr format; write the store anew with zarr_format=2");
   if (!read_document(store, name + "/.zarray", files)) return;
@@ -281,7 +292,8 @@ void read_array_metadata(const Path& store, const std::string& name, MetadataFil
   } catch (const std::exception&) {
     return;  // parse_metadata() reports it.
   }
-  if (array.fill_value.empty()) return;  // A missing chunk is an error anyway.
+  if (array.fill_value.empty()) return;                             // A missing chunk is an error anyway.
+  if (record && !has_missing_chunk(store, array, *record)) return;  // The search below lists all records.
   if (const auto key = find_undeclared_chunk_key(store / name, array)) files[name + undeclared_key_suffix] = *key;
 }
 
@@ -324,7 +336,7 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
   }
 }
 
-MetadataFiles read_metadata(const Path& path) {
+MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record) {
   try {
     if (!check_existence(path)) throw Error("it does not exist");
     if (check_existence(path / "zarr.json") && !is_directory(path / "zarr.json"))
@@ -336,7 +348,7 @@ MetadataFiles read_metadata(const Path& path) {
       const std::string name = entry.path().filename();
       if (name == ".zmetadata") continue;
       try {
-        read_array_metadata(path, name, files);
+        read_array_metadata(path, name, record, files);
       } catch (const std::exception& error) {  // The other arrays can still be loaded.
         files[name + "/.zarray"] = "";
         files[name + defect_suffix] = error.what();

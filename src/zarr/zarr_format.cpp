@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 #include "encoding/scalars.hpp"
 #include "output/local_outputs.hpp"
@@ -76,8 +77,24 @@ std::vector<std::size_t> Array::get_chunk_indices(std::size_t chunk) const {
 }
 
 std::string Array::get_chunk_name(std::size_t chunk) const {
-  if (shape.empty()) return name + "/0";
-  return fmt::format("{}/{}", name, fmt::join(get_chunk_indices(chunk), std::string(1, separator)));
+  std::vector<std::size_t> indices = get_chunk_indices(chunk);
+  if (record) indices.insert(indices.begin(), record->index / record->records_per_chunk);
+  if (indices.empty()) return name + "/0";
+  return fmt::format("{}/{}", name, fmt::join(indices, std::string(1, separator)));
+}
+
+Array select_record(Array array, std::int64_t record) {
+  if (array.shape.empty()) throw Error(fmt::format("\"{}\" has no dimension, and so no record {}", array.name, record));
+  const std::string dimension = array.dimensions.empty() ? "" : array.dimensions.front();
+  if (record < 0 || std::cmp_greater_equal(record, array.shape.front())) {
+    throw Error(fmt::format(R"("{}" has no record {} (counted from 0): its leading dimension{} has the length {})",
+                            array.name, record, dimension.empty() ? "" : " \"" + dimension + '"', array.shape.front()));
+  }
+  array.record = {static_cast<std::size_t>(record), array.chunk_shape.front(), dimension};
+  array.shape.erase(array.shape.begin());
+  array.chunk_shape.erase(array.chunk_shape.begin());
+  if (!array.dimensions.empty()) array.dimensions.erase(array.dimensions.begin());
+  return array;
 }
 
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape) {

@@ -30,6 +30,13 @@ inline constexpr const char* all_conventions_key = "replaces-nan";
 /// and earlier lack it.
 inline constexpr const char* writer_suffix = "/writer";
 
+/// An index of the leading dimension of a stored array.
+struct Record {
+  std::size_t index = 0;
+  std::size_t records_per_chunk = 1;
+  std::string dimension;  ///< The name, or empty.
+};
+
 struct Array {
   std::string name;
   std::string data_type{};  ///< In NumPy's notation, such as "<f8".
@@ -49,6 +56,9 @@ struct Array {
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};
+
+  /// Set by select_record(). The shapes and the dimensions then lack the leading dimension of the stored array.
+  std::optional<Record> record{};
 
   [[nodiscard]] std::size_t get_scalar_size() const;
   [[nodiscard]] std::size_t get_scalar_count() const;
@@ -73,12 +83,14 @@ using MetadataFiles = std::map<std::string, std::string>;
 /// The array for elements of `type` in `element_shape`. Its chunks are consecutive ranges of elements,
 /// and depend on nothing else, so that stores are equal under any partition.
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape);
+/// Returns the index `record` of the leading dimension of `array`. Throws if it has no such dimension or index.
+Array select_record(Array array, std::int64_t record);
 /// Returns the bytes that mark a missing value in an `array` of describe_array(): its _FillValue, or else NaN if its
 /// type has one.
 std::optional<std::string> find_missing_marker(const Array& array);
 MetadataFiles format_metadata(Store store, bool should_convert_fill_values = true);
-/// Returns the files that parse_metadata() needs.
-MetadataFiles read_metadata(const Path& path);
+/// Returns the files that parse_metadata() needs. With `record`, the result serves only to read that record.
+MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record = std::nullopt);
 Store parse_metadata(const MetadataFiles& files);
 
 /// Throws if the extension of `path` is one of NetCDF, so that its readers would expect a file instead of a store.

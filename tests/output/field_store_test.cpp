@@ -201,6 +201,37 @@ for name, options in {'zlib': dict(compressor=numcodecs.Zlib(), order='F'),
   }
 }
 
+TEST_F(FieldStoreTest, EachRecordOfAnXarrayStoreLoadsAndOtherIndicesAreRefused) {
+  run_python(R"(
+wind = numpy.arange(210.0).reshape(7, 5, 6)
+encodings = {'single': {'chunks': (1, 5, 6)}, 'blocks': {'chunks': (3, 2, 4)},
+             'uncompressed': {'chunks': (10, 1, 6), 'compressor': None}}
+variables = {name: (('time', 'y', 'x'), wind) for name in encodings}
+xarray.Dataset({**variables, 'depth': (('y', 'x'), wind[0]), 'gravity': 9.81}).to_zarr('state.zarr', encoding=encodings)
+zarr.open_group('state.zarr').array('column_major', wind, chunks=(3, 2, 4), order='F', dimension_separator='/')
+)");
+  const auto load_records = [&](Runtime& runtime) {
+    const Partition tiles = runtime.create_partition(30, 4);
+    const auto field = runtime.create_field<double>("field", tiles);
+    for (const char* name : {"single", "blocks", "uncompressed", "column_major"}) {
+      for (int record = 0; record < 7; ++record) {
+        runtime.load_fields(path, {{name, field}}, record);
+        EXPECT_EQ(runtime.read(field[tiles.get_whole()]),
+                  create_values<double>(30, [&](double index) { return 30 * record + index; }))
+            << name;
+      }
+    }
+    const auto expect_error = [&](const char* name, int record, const char* cause) {
+      EXPECT_THAT([&] { runtime.load_fields(path, {{name, field}}, record); }, ThrowsMessage<Error>(HasSubstr(cause)));
+    };
+    expect_error("blocks", 7, R"(no record 7 (counted from 0): its leading dimension "time" has the length 7)");
+    expect_error("blocks", -1, "no record -1");
+    expect_error("gravity", 0, R"("gravity" has no dimension)");
+    expect_error("depth", 0, R"("depth" along its leading dimension "y" has the shape (6))");
+  };
+  EXPECT_EQ(run_program(create_config(2), load_records), "");
+}
+
 TEST_F(FieldStoreTest, MisuseIsRefusedWithTheCallSiteAndTheCause) {
   save_state(create_sequential_config(), path, 1);
   EXPECT_EQ(
