@@ -135,7 +135,7 @@ TEST(ReleasedStoreRun, ResumesTwiceAndSavesLaterStoresWithTheirTypes) {
   EXPECT_EQ(read_file(directory / "bytes_150.zarr/.zmetadata"), read_file(directory / "bytes_30.zarr/.zmetadata"));
 }
 
-// create-shared-loop-fixture.sh made this run.
+// create-python-fixture.sh made this run, of 20000 steps.
 TEST(ReleasedSharedLoop, ResumesTwiceWithTheSharingOfItsVariables) {
   if (std::string_view(REPRISE_PYTHON).empty()) GTEST_SKIP() << "the Python package is not built";
   const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
@@ -153,7 +153,7 @@ TEST(ReleasedSharedLoop, ResumesTwiceWithTheSharingOfItsVariables) {
   }
 }
 
-// create-netcdf-extension-fixture.sh made this run.
+// create-python-fixture.sh made this run, of 1 step.
 TEST(ReleasedStoreRun, ResumesTwiceWithItsNetcdfExtension) {
   if (std::string_view(REPRISE_PYTHON).empty()) GTEST_SKIP() << "the Python package is not built";
   const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
