@@ -7,8 +7,8 @@ CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 STAGE = scripts/run-stage.sh $@
 # Leaves the cores to the tests of another configuration whenever those need them.
 IN_BACKGROUND = chrt --idle 0
-# Tests of several configurations would overload the cores, so they take turns.
-RUN_TESTS = flock --close Makefile $(STAGE) $(1) scripts/run-tests.sh $(2) --parallel $(JOBS) $(CTEST_FLAGS)
+# The tests of the release build have timeouts that those of the sanitizers would break, so a lock keeps them apart.
+RUN_TESTS = flock $(1) --close Makefile $(STAGE) $(2) scripts/run-tests.sh $(3) --parallel $(JOBS) $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
@@ -43,7 +43,7 @@ build-release: test-packages
 	$(STAGE) ninja -C build -j $(JOBS) -k 0 --quiet
 
 test-release: build-release
-	$(call RUN_TESTS,,build)
+	$(call RUN_TESTS,--exclusive,,build)
 
 # Sanitizers make GCC warn falsely, so warnings are no errors here. AddressSanitizer compiles a quarter faster with -Og.
 build-asan: SANITIZERS = address,undefined
@@ -57,10 +57,10 @@ build-asan build-tsan: test-packages
 
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
 test-asan test-tsan: test-%: build-%
-	$(call RUN_TESTS,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
+	$(call RUN_TESTS,--shared,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
 
 test-toolchain:
-	JOBS=$(JOBS) $(STAGE) $(IN_BACKGROUND) scripts/check-current-toolchain.sh
+	JOBS=$(JOBS) $(STAGE) scripts/check-current-toolchain.sh
 
 test-numpy: build-release
 	$(STAGE) scripts/check-current-numpy.sh
@@ -94,9 +94,9 @@ lint-harness: lint-packages
 
 # Clang finds deprecated calls inside GCC 12's std::stable_sort. GCC reports those of this project.
 lint-tidy: lint-packages
-	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
+	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_UNITY_BUILD=ON
 	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint \
-	  -extra-arg=-Wno-deprecated-declarations '\.(c|cpp)$$'
+	  -extra-arg=-Wno-deprecated-declarations '\.(c|cpp|cxx)$$'
 
 lint-packages:
 	@scripts/install-packages.sh test lint

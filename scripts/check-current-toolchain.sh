@@ -12,7 +12,8 @@ export PATH=$build/bin:$prefix/bin:$PATH CONDA_PREFIX=$prefix PKG_CONFIG_LIBDIR=
 # The build type None has no optimization, which would take most of the time.
 cmake -G Ninja --log-level=WARNING -B "$build" -DCMAKE_BUILD_TYPE=None -DREPRISE_BUILD_TESTS=OFF \
   -DCMAKE_PREFIX_PATH="$prefix" -DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON
-cmake --build "$build" --parallel "${JOBS:-$(nproc)}" \
+# The idle priority leaves the cores to tests that run meanwhile.
+chrt --idle 0 cmake --build "$build" --parallel "${JOBS:-$(nproc)}" \
   --target reprise_cli reprise_python_module coastal mixed reprise-bench -- -k 0 --quiet
 
 run_program() {

@@ -17,7 +17,7 @@ std::uint64_t read_issued_step_count(pid_t pid) {
   return std::strtoull(read_file("/proc/" + std::to_string(pid) + "/comm").c_str(), nullptr, 10);
 }
 
-MATCHER_P(HasRecoveryCount, count, "") {
+MATCHER_P(HasRecoveryCount, count, "") {  // NOLINT(readability-identifier-naming): named like the matchers of gMock
   *result_listener << arg.dump(2);
   return arg.size() == count;
 }

@@ -108,8 +108,8 @@ TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramHasRemoved
   run_shell("mkdir 0/out 1/logs 2/logs 0/logs; echo old | tee 0/first 0/second 0/third 0/out/log > 0/logs/log");
   const CommandResult result = run_and_lose_coordinator(
       {"checkpoint:",
-       "sh:rm -rf first out; mkdir out; test ! -e second || rm second; find logs -type f -delete; "
-       "for path in first second out/log logs/log; do echo new >> $path; done",
+       ("sh:rm -rf first out; mkdir out; test ! -e second || rm second; find logs -type f -delete; "
+        "for path in first second out/log logs/log; do echo new >> $path; done"),
        "task:true", gate, "sh:: > third; echo new >> third"},
       "grep -q new 0/logs/log");
   EXPECT_EQ(result.exit_status, 0) << result;

@@ -70,7 +70,7 @@ std::optional<std::string> find_executable(const std::string& name) {
   if (name.find('/') == std::string::npos)
     directories = absl::StrSplit(search_path ? search_path : "/bin:/usr/bin", ':');
   for (const auto& directory : directories) {
-    const std::filesystem::path path = std::filesystem::path(directory) / name;
+    std::filesystem::path path = std::filesystem::path(directory) / name;
     if (access(path.c_str(), X_OK) == 0 && is_regular_file(path)) return path;
   }
   return std::nullopt;

@@ -32,7 +32,8 @@ T* find_table(const link_map& object, ElfW(Sxword) tag) {
 /// Only the hash table tells the number of symbols: its last chain ends with the last one.
 std::span<Symbol> get_symbols(const link_map& object) {
   const auto* header = find_table<const std::uint32_t>(object, DT_GNU_HASH);
-  const std::uint32_t* buckets = header + 4 + header[2] * sizeof(ElfW(Addr)) / sizeof(std::uint32_t);
+  const std::size_t filter_word_count = header[2] * sizeof(ElfW(Addr)) / sizeof(std::uint32_t);
+  const std::uint32_t* buckets = header + 4 + filter_word_count;
   const std::uint32_t* chains = buckets + header[0];
   std::uint32_t last = *std::max_element(buckets, chains);
   while ((chains[last - header[1]] & 1U) == 0) ++last;

@@ -82,7 +82,7 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
  private:
   /// `operation` may outlive this call and this object.
   template <typename Result>
-  Result call(std::function<Result(Cluster&)> operation) {
+  Result call(const std::function<Result(Cluster&)>& operation) {
     if (nodes_.empty()) throw MetadataStoreError("no endpoint");
     Scheduler& scheduler = etcd_.simulation_.get_scheduler();
     const auto result = std::make_shared<std::optional<Result>>();
