@@ -209,7 +209,7 @@ class Endpoint::State {
   void write_frame(Connection& connection, std::uint8_t type, Parts parts) {
     if (connection.session || PartReader(parts).get_size() <= max_copied_frame_bytes) {
       enqueue_frame(connection, type, parts);
-      std::ignore = write_queue(connection);  // The frame stays queued after an error, so the next poll reports it.
+      std::ignore = write_queue(connection);  // It records an error in `has_write_failed`.
       return;
     }
     const FrameHeader header = connection.encoder.create_header(type, parts);
