@@ -18,9 +18,6 @@ endforeach()
 
 # The mangled names are the type information of reprise::Error. See standard_units.cpp for the names of libgfortran.
 file(CONFIGURE OUTPUT exports.map CONTENT [[
-GFORTRAN_9 {
-  global: _gfortran_st_wait_async;
-};
 GFORTRAN_8 {
   global: _gfortran_*;
 };

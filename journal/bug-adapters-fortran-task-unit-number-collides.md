@@ -31,3 +31,5 @@
   the connection that another task was opening; it now reserves the number. In numbers-reopen-hides-program-unit, a regression of this fix, a task that repeated
   the program's `OPEN` hid the unit from the program's `INQUIRE`; such a connection now stays visible. Leaving it to the program was rejected, since two
   tasks would then share one position.
+
+[process-state-of-tasks.md](process-state-of-tasks.md) has replaced this design.

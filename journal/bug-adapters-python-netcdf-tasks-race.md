@@ -10,3 +10,5 @@
   part imports the module.
 - Open, from a model tester of the part `branches`: Tasks that already run at the first import stay concurrent. No fix was attempted.
   branches-python-late-netcdf-import-races is expected to fail.
+
+[process-state-of-tasks.md](process-state-of-tasks.md) has replaced this design.

@@ -22,3 +22,5 @@
 | A generic name | It needs one procedure for each combination of the ranks of 8 arguments, and takes no assumed rank |
 | An explicit rank and `contiguous` | An `associate` name for a row silently gives consecutive elements |
 | `bind(c)` and `contiguous`, defined in Fortran | The callee packs every form, but takes the first component for `cells%level` and `z%re` for `z%im` |
+
+[fortran-launch-arguments.md](fortran-launch-arguments.md) has the later fix.

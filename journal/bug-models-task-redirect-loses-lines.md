@@ -24,3 +24,5 @@
 - From a model tester of the part `finals`: So a task's thread followed a later redirection of `main`, as on 3920f81. `Thread.start` now
   records the task that calls it, and the thread follows that task while it redirects. A thread of a pool that `main` or an earlier task has
   started still follows the latest redirection, since it may work for anyone. Case: finals-main-redirect-takes-task-thread-lines.
+
+[process-state-of-tasks.md](process-state-of-tasks.md) has replaced this design.

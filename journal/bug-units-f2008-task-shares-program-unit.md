@@ -8,3 +8,5 @@ Case: units-f2008-task-shares-program-unit, which is expected to fail. Found by 
 task the program's connection, whenever that was opened.
 
 **Fix.** None was attempted. The task could wait for the program's `CLOSE`, but the program may be waiting for that task.
+
+[process-state-of-tasks.md](process-state-of-tasks.md) has replaced this design.

@@ -8,3 +8,6 @@ Case: units-inline-helper-default-refused, which is expected to fail. Found by a
 A function does not record whether its default was a literal.
 
 **Why that fix stays.** Without it, a resume accepts a changed default and gives a wrong answer with status 0. `--accept-changed-program` passes the refusal.
+
+**Later fix.** A literal default is the very object in the constants of the code that defines the function, and under `python3 -c` that code is still on the
+stack. Other defaults are then not compared, just as for a helper in a file. If the defining code has returned, as after `exec`, all defaults count.

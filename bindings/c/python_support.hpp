@@ -15,5 +15,9 @@ extern "C" void reprise_check_skipped_bound_values(const reprise::BoundValues::L
 /// Sets Frontend::holds_library_lock.
 extern "C" void reprise_record_library_lock(bool is_held);
 
-/// Whether this thread runs a task, and other threads may run the program or other tasks meanwhile.
-extern "C" bool reprise_is_in_concurrent_task();
+/// Whether this is the issuing thread, outside tasks.
+extern "C" bool reprise_is_in_program();
+
+// See runtime/task_order.hpp.
+extern "C" void reprise_require_synchronous_launches(const char* cause);
+extern "C" void reprise_require_single_worker(const char* cause);

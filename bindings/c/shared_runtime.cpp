@@ -3,7 +3,6 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 
@@ -12,6 +11,7 @@
 #include "c/python_support.hpp"
 #include "identity/program_identity.hpp"
 #include "runtime/forked_child.hpp"
+#include "runtime/task_order.hpp"
 
 namespace reprise {
 namespace bindings {
@@ -20,8 +20,7 @@ BindingState* binding_state = nullptr;
 
 namespace {
 
-SharedRuntime* owned_runtime = nullptr;         ///< Set if reprise_initialize() created it.
-std::atomic<bool> has_several_workers = false;  ///< Tasks cannot read the options, which a recovery replaces.
+SharedRuntime* owned_runtime = nullptr;  ///< Set if reprise_initialize() created it.
 
 std::string format_site(CallSite site) {
   return site.line == 0 ? site.file : fmt::format("{}:{}", site.file, site.line);
@@ -110,8 +109,6 @@ using namespace bindings;
 SharedRuntime::SharedRuntime() {
   if (binding_state != nullptr) throw Error("the process already has a SharedRuntime");
   binding_state = new BindingState{*this};
-  const RuntimeOptions& options = binding_state->frontend.context.options;
-  has_several_workers = !options.is_sequential && options.worker_count > 1;
   thread_local const ExitFinisher finisher;
   std::atexit(refuse_unfinished_exit);
 }
@@ -161,7 +158,13 @@ void reprise_record_library_lock(bool is_held) {
   reprise::detail::Frontend::holds_library_lock.store(is_held, std::memory_order_relaxed);
 }
 
-bool reprise_is_in_concurrent_task() { return reprise::active_task.type != nullptr && has_several_workers; }
+bool reprise_is_in_program() {
+  return reprise::active_task.type == nullptr && reprise::RuntimeScope::is_issuing_thread();
+}
+
+void reprise_require_synchronous_launches(const char* cause) { reprise::require_synchronous_launches(cause); }
+
+void reprise_require_single_worker(const char* cause) { reprise::require_single_worker(cause); }
 
 void reprise_record_python_exception() {
   if (binding_state != nullptr) binding_state->frontend.has_python_exception = true;

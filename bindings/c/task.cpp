@@ -4,14 +4,18 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <map>
 
 #include "c/api_call.hpp"
+#include "runtime/task_order.hpp"
 
 using namespace reprise;
 using namespace reprise::bindings;
 
 /// Returns the IOSTAT of closing the unit that has `path` open, or 0. It is in reprise.f90, which a build may omit.
 extern "C" [[gnu::weak]] int reprise_fortran_close_unit(const char* path, std::size_t length);
+/// Whether the code of `task_procedure` has its own copy of libgfortran. It is in numbered_units.cpp.
+extern "C" [[gnu::weak]] bool reprise_fortran_has_static_library(void* task_procedure);
 
 namespace {
 
@@ -27,19 +31,33 @@ void call_task_function(const TaskContext& context) {
     throw Error("it returned without calling reprise_set_result");
 }
 
+void call_task_in_order(const TaskContext& context) {
+  require_program_order("-static-libgfortran hides which unit numbers the tasks use");
+  call_task_function(context);
+}
+
+/// A program may define a task in each step, and the look-up takes microseconds.
+bool has_static_library(reprise_task_function function) {
+  static auto& results = *new std::map<reprise_task_function, bool>;
+  const auto [entry, is_new] = results.try_emplace(function);
+  if (is_new) entry->second = reprise_fortran_has_static_library(reinterpret_cast<void*>(function));
+  return entry->second;
+}
+
 const reprise_task_type* define_task(std::string_view operation, const char* name, reprise_task_function function,
                                      std::optional<reprise_type> result_type, std::size_t result_length,
                                      std::uint8_t first_point = 0, std::optional<RowRadius> radius = std::nullopt) {
   return report_errors(operation, [&] {
     BindingState& state = get_binding_state();
     if (name == nullptr || function == nullptr) throw UsageError("name and function must not be null");
-    const TaskType task{.name = name,
-                        .invoke = call_task_function,
-                        .user_data = reinterpret_cast<void*>(function),
-                        .has_result = result_type.has_value(),
-                        .result_type = result_type ? create_element_type(*result_type, result_length) : ElementType{},
-                        .first_point = first_point,
-                        .radius = radius};
+    const TaskType task{
+        .name = name,
+        .invoke = first_point == 1 && has_static_library(function) ? call_task_in_order : call_task_function,
+        .user_data = reinterpret_cast<void*>(function),
+        .has_result = result_type.has_value(),
+        .result_type = result_type ? create_element_type(*result_type, result_length) : ElementType{},
+        .first_point = first_point,
+        .radius = radius};
     return reinterpret_cast<const reprise_task_type*>(&state.frontend.define_task(name, task));
   });
 }

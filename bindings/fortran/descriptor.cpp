@@ -55,6 +55,12 @@ bool are_zero(std::span<const std::size_t> lengths) {
   return std::ranges::all_of(lengths, [](std::size_t length) { return length == 0; });
 }
 
+#ifdef REPRISE_GFORTRAN_VERSION
+constexpr bool has_text_lengths = REPRISE_GFORTRAN_VERSION <= 12;
+#else
+constexpr bool has_text_lengths = false;
+#endif
+
 constexpr int substring_penalty = 1;
 constexpr int rare_form_penalty = 2;
 constexpr int impossible_penalty = 100;
@@ -72,9 +78,26 @@ int compute_length_penalty(Descriptor argument, std::optional<std::size_t> lengt
   return argument->type == CFI_type_int32_t && *length != 0 ? rare_form_penalty : impossible_penalty;
 }
 
+/// The usual case, which needs no search: each argument that looks like a text is a whole one, and none is empty.
+std::optional<std::vector<std::optional<std::size_t>>> assign_plain_lengths(std::span<const Descriptor> arguments,
+                                                                            std::span<const std::size_t> lengths) {
+  std::vector<std::optional<std::size_t>> assignment(arguments.size());
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const Descriptor argument = arguments[index];
+    if (argument == nullptr ||
+        (!is_text_variable(*argument) && (argument->rank != 0 || argument->type != CFI_type_int8_t)))
+      continue;
+    if (lengths.front() == 0 || compute_length_penalty(argument, lengths.front()) != 0) return std::nullopt;
+    assignment[index] = lengths.front();
+    lengths = lengths.subspan(1);
+  }
+  return are_zero(lengths) ? std::optional(std::move(assignment)) : std::nullopt;
+}
+
 /// Returns the length of each present text in `arguments`, from the most likely assignment of `lengths` to them.
 std::vector<std::optional<std::size_t>> assign_lengths(std::span<const Descriptor> arguments,
                                                        std::span<const std::size_t> lengths) {
+  if (auto assignment = assign_plain_lengths(arguments, lengths)) return *std::move(assignment);
   std::vector<std::optional<std::size_t>> best_assignment;
   std::vector<std::optional<std::size_t>> assignment(arguments.size());
   int min_penalty = impossible_penalty;
@@ -95,7 +118,7 @@ std::vector<std::optional<std::size_t>> assign_lengths(std::span<const Descripto
   if (is_ambiguous) {
     throw UsageError(
         "gfortran passes the length of a character expression or an unallocated text so that it may belong to another "
-        "argument: pass an allocated character variable instead");
+        "argument: pass an allocated character variable instead, and an int8 scalar as an array, such as [value]");
   }
   return best_assignment;
 }
@@ -175,7 +198,10 @@ void ArrayPacker::copy_back() const {
 }
 
 void TextLengths::correct_descriptors(std::span<Descriptor> arguments, std::span<const std::size_t> lengths) {
-  if (are_zero(lengths)) return;
+  const auto may_be_empty = [](Descriptor argument) {
+    return has_text_lengths && argument != nullptr && is_text_variable(*argument);
+  };
+  if (are_zero(lengths) && std::ranges::none_of(arguments, may_be_empty)) return;
   const std::vector<std::optional<std::size_t>> assignment = assign_lengths(arguments, lengths);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     Descriptor& argument = arguments[index];

@@ -68,31 +68,6 @@ interface
     import
   end function
 
-  ! Issues a task. Each argument is a value, which is copied, or a future, whose value the task receives.
-  ! `point_count` makes this an index launch. In its `output_path`, {} stands for the point, counted from 0.
-  ! The tasks are skipped if the first value of `predicate` is false, or at most `threshold` (default 0) in magnitude.
-  ! A skipped task changes no element, writes no file and returns `default_result`, or zero if that is absent.
-  ! An absent argument before a present one has no values.
-  ! Only a bind(c) interface receives the length of a character expression in a type(*) argument. CONTIGUOUS keeps
-  ! gfortran from shifting the caller's array for a component such as cells%level; see check_packed() in launch.cpp.
-  subroutine reprise_launch(task_type, accesses, argument1, argument2, argument3, argument4, argument5, argument6, &
-                            argument7, argument8, result, point_count, placement, output_path, &
-                            predicate, threshold, default_result) &
-    bind(c, name='reprise_fortran_launch')
-    import
-    type(reprise_task_type), intent(in) :: task_type
-    type(reprise_access), intent(in), optional, contiguous :: accesses(:)
-    type(*), dimension(..), intent(in), optional, contiguous :: argument1, argument2, argument3, argument4
-    type(*), dimension(..), intent(in), optional, contiguous :: argument5, argument6, argument7, argument8
-    type(reprise_future), intent(inout), optional :: result
-    integer(c_int), intent(in), optional :: point_count
-    type(reprise_placement), intent(in), optional :: placement
-    character(*, c_char), intent(in), optional :: output_path
-    type(reprise_future), intent(in), optional :: predicate
-    real(c_double), intent(in), optional :: threshold
-    type(*), dimension(..), intent(in), optional, contiguous :: default_result
-  end subroutine
-
   integer(c_int) function reprise_get_view_count(task) bind(c, name='reprise_fortran_get_view_count')
     import
     type(reprise_task), intent(in) :: task

@@ -2,6 +2,9 @@
 #include "c/launch.hpp"
 
 #include "fortran/descriptor.hpp"
+#ifdef REPRISE_GFORTRAN_VERSION
+#include "fortran/gfortran_arguments.hpp"
+#endif
 
 using namespace reprise;
 using namespace reprise::bindings;
@@ -20,23 +23,10 @@ struct GeneralOptions {
   bool operator==(const GeneralOptions&) const = default;
 };
 
-/// gfortran does not copy a component of a whole array for a CONTIGUOUS argument. It passes the stride of the
-/// structures and the address of their first component, from which the actual component cannot be found.
-void check_packed(std::string_view name, Descriptor array) {
-  if (array == nullptr || array->base_addr == nullptr || array->rank == 0 || array->dim[0].extent == 0) return;
-  if (array->dim[0].sm == static_cast<CFI_index_t>(array->elem_len)) return;
-  throw UsageError(std::string(name) +
-                   " is a part of each element of an array, which gfortran passes incorrectly: pass a copy, such as "
-                   "[cells%level] in place of cells%level");
-}
-
 [[gnu::noinline]] void convert_general_launch(BindingState& state, const reprise_task_type* task_type,
                                               Descriptor accesses, std::span<const Descriptor> descriptors,
                                               reprise_future* result, const GeneralOptions& general, CallSite site) {
   const auto [point_count, placement, output_path, predicate, threshold, default_result] = general;
-  check_packed("accesses", accesses);
-  check_packed("default_result", default_result);
-  for (Descriptor descriptor : descriptors) check_packed("an argument", descriptor);
   ArrayPacker packer;
   const std::vector<reprise_value> arguments = packer.pack_arguments(descriptors);
   reprise_launch_options options{};
@@ -91,11 +81,15 @@ REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&...
   return true;
 }
 
-using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
+using ArgumentList = std::span<const Descriptor, ScalarArguments::capacity>;
 
-[[gnu::noinline]] void issue_launch(const reprise_task_type* task_type, Descriptor accesses,
-                                    const ArgumentList& descriptors, reprise_future* result,
-                                    const GeneralOptions& general, const void* return_address) {
+template <class Add>
+REPRISE_INLINE bool add_scalar_list(const Add& add, ArgumentList list) {
+  return add_scalars(add, list[0], list[1], list[2], list[3], list[4], list[5], list[6], list[7]);
+}
+
+[[gnu::noinline]] void issue_launch(const reprise_task_type* task_type, Descriptor accesses, ArgumentList descriptors,
+                                    reprise_future* result, const GeneralOptions& general, const void* return_address) {
   try {
     BindingState& state = get_binding_state();
     const CallSite site = state.call_sites.get_call_site(return_address);
@@ -106,7 +100,7 @@ using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
     };
     const bool is_scalar = is_single_launch(accesses, general) &&
                            is_scalar_launch_valid(task_type, accesses->dim[0].extent, result) &&
-                           std::apply([&](const auto&... list) { return add_scalars(add, list...); }, descriptors);
+                           add_scalar_list(add, descriptors);
     if (is_scalar) [[likely]]
       return issue_scalar_launch(state, task_type, get_accesses(accesses), arguments, result, site);
     convert_general_launch(state, task_type, accesses, descriptors, result, general, site);
@@ -115,21 +109,56 @@ using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
   }
 }
 
+REPRISE_INLINE void launch_task(const reprise_task_type* task_type, Descriptor accesses, ArgumentList arguments,
+                                reprise_future* result, const GeneralOptions& general, const void* return_address) {
+  const auto hash_arguments = [&](const auto& add) { return add_scalar_list(add, arguments); };
+  if (is_single_launch(accesses, general) && result == nullptr &&
+      skip_remote_launch(task_type, get_accesses(accesses), hash_arguments))
+    return;
+  issue_launch(task_type, accesses, arguments, result, GeneralOptions(general), return_address);
+}
+
 }  // namespace
+
+#ifdef REPRISE_GFORTRAN_VERSION
+
+// NOLINTNEXTLINE(*-identifier-naming,*-reserved-identifier,cert-dcl50-cpp)
+extern "C" [[gnu::flatten]] void __reprise_MOD_reprise_launch(
+    const reprise_task_type* const* task_type, const GfortranDescriptor* accesses, const GfortranDescriptor* argument1,
+    const GfortranDescriptor* argument2, const GfortranDescriptor* argument3, const GfortranDescriptor* argument4,
+    const GfortranDescriptor* argument5, const GfortranDescriptor* argument6, const GfortranDescriptor* argument7,
+    const GfortranDescriptor* argument8, reprise_future* result, const int* point_count,
+    const std::array<int, 2>* placement, const char* output_path, const reprise_future* predicate,
+    const double* threshold, const GfortranDescriptor* default_result, ...) {
+  GfortranArguments converter;
+  std::va_list hidden_arguments;
+  va_start(hidden_arguments, default_result);
+  const GfortranArguments::Values values = report_errors("reprise_launch", [&] {
+    GfortranArguments::Values converted{converter.convert_value(argument1),  converter.convert_value(argument2),
+                                        converter.convert_value(argument3),  converter.convert_value(argument4),
+                                        converter.convert_value(argument5),  converter.convert_value(argument6),
+                                        converter.convert_value(argument7),  converter.convert_value(argument8),
+                                        converter.convert_path(output_path), converter.convert_value(default_result)};
+    converter.assign_text_lengths(converted, hidden_arguments);
+    return converted;
+  });
+  va_end(hidden_arguments);
+  launch_task(*task_type, converter.convert_accesses(accesses), std::span(values).first<ArgumentList::extent>(), result,
+              {point_count, placement, values[GfortranArguments::path_index], predicate, threshold, values.back()},
+              __builtin_return_address(0));
+}
+
+#else
 
 extern "C" [[gnu::flatten]] void reprise_fortran_launch(
     const reprise_task_type* const* task_type, Descriptor accesses, Descriptor argument1, Descriptor argument2,
     Descriptor argument3, Descriptor argument4, Descriptor argument5, Descriptor argument6, Descriptor argument7,
     Descriptor argument8, reprise_future* result, const int* point_count, const std::array<int, 2>* placement,
     Descriptor output_path, const reprise_future* predicate, const double* threshold, Descriptor default_result) {
-  const GeneralOptions general{point_count, placement, output_path, predicate, threshold, default_result};
-  const auto hash_arguments = [&](const auto& add) {
-    return add_scalars(add, argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8);
-  };
-  if (is_single_launch(accesses, general) && result == nullptr &&
-      skip_remote_launch(*task_type, get_accesses(accesses), hash_arguments))
-    return;
-  issue_launch(*task_type, accesses,
-               {argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8}, result,
-               GeneralOptions(general), __builtin_return_address(0));
+  launch_task(*task_type, accesses,
+              std::array{argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8},
+              result, {point_count, placement, output_path, predicate, threshold, default_result},
+              __builtin_return_address(0));
 }
+
+#endif

@@ -205,6 +205,7 @@ module reprise
 
   include 'typed_generics.inc'
   include 'interfaces.inc'
+  include 'launch_interface.inc'
 
 contains
 
@@ -436,17 +437,6 @@ contains
     inquire (file=transfer(path, repeat(' ', length)), opened=is_open, number=unit, iostat=status)
     if (status /= 0) return
     if (is_open) close (unit, iostat=close_unit)
-  end function
-
-  logical(c_bool) function can_open_twice() bind(c, name='reprise_fortran_can_open_twice')
-    integer :: first_unit, second_unit, status
-    can_open_twice = .false.
-    open (newunit=first_unit, file='/proc/version', action='read', status='old', iostat=status)
-    if (status /= 0) return
-    open (newunit=second_unit, file='/proc/version', action='read', status='old', iostat=status)
-    can_open_twice = status == 0
-    if (can_open_twice) close (second_unit)
-    close (first_unit)
   end function
 
   integer(c_size_t) function get_count(optional_count)

@@ -19,7 +19,7 @@
 
 #include "c/api_call.hpp"
 #include "execution/invocation.hpp"
-#include "fortran/unit_numbers.hpp"
+#include "fortran/numbered_units.hpp"
 #include "runtime/file_hooks.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -199,7 +199,7 @@ WrittenUnits& get_written_units() {
 template <class Number, class Flush>
 void flush_numbered_unit(Number* number, const Flush& flush) {
   if (!std::in_range<std::int32_t>(*number)) return flush();
-  *number = translate_unit(static_cast<std::int32_t>(*number));
+  record_unit_use(static_cast<std::int32_t>(*number));
   StandardUnit* unit = find_standard_unit(*number);
   if (unit == nullptr) return flush();
   auto chosen_number = static_cast<std::int32_t>(*number);
@@ -280,7 +280,7 @@ extern "C" {
 
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 void _gfortran_st_write(FortranStatement* statement) {
-  if ((statement->flags & internal_unit_flag) == 0) statement->unit = translate_unit(statement->unit);
+  if ((statement->flags & internal_unit_flag) == 0) record_unit_use(statement->unit);
   if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
   get_written_units().begin_statement(*statement);
   get_library().start_write(statement);

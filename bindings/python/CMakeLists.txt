@@ -27,14 +27,14 @@ set(package_directory ${PROJECT_BINARY_DIR}/${site_directory}/reprise)
 file(RELATIVE_PATH library_to_site ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_PREFIX}/${site_directory})
 file(RELATIVE_PATH package_to_library ${CMAKE_INSTALL_PREFIX}/${site_directory}/reprise ${CMAKE_INSTALL_FULL_LIBDIR})
 
-Python_add_library(reprise_python_module MODULE WITH_SOABI closure.cpp file_writes.cpp module.cpp session.cpp tasks.cpp
-                   value_type.cpp)
+Python_add_library(reprise_python_module MODULE WITH_SOABI closure.cpp file_writes.cpp module.cpp session.cpp
+                   standard_streams.cpp tasks.cpp value_type.cpp)
 target_include_directories(reprise_python_module PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(reprise_python_module PRIVATE reprise pybind11::headers)
 set_target_properties(reprise_python_module PROPERTIES OUTPUT_NAME _reprise LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                       CXX_VISIBILITY_PRESET hidden INSTALL_RPATH $ORIGIN/${package_to_library})
 set(package_files __init__.py _conversion.py _environment.py _error_state.py _loop_arrays.py _modules.py _open_files.py
-                  _redirection.py _runtime.py _signature.py _values.py)
+                  _runtime.py _signature.py _values.py)
 foreach(name ${package_files})
   configure_file(reprise/${name} ${package_directory}/${name} COPYONLY)
   install(FILES reprise/${name} DESTINATION ${site_directory}/reprise)

@@ -44,6 +44,7 @@ void Closure::destroy_released() {
 }
 
 py::object Closure::call_function(const py::tuple& arguments) const {
+  const TaskStreamScope stream_scope(streams_);
   const py::object context = steal_result(PyContext_Copy(context_.ptr()));
   const py::object previous_state = get_thread_error_state();
   set_thread_error_state(error_state_);
@@ -53,6 +54,7 @@ py::object Closure::call_function(const py::tuple& arguments) const {
   if (PyContext_Exit(context.ptr()) != 0) throw py::error_already_set();
   set_thread_error_state(previous_state);
   if (error) std::rethrow_exception(error);
+  stream_scope.check_restored();
   return result;
 }
 

@@ -2,11 +2,12 @@
 
 #include <memory>
 
-#include "value_type.hpp"
+#include "standard_streams.hpp"
 
 namespace reprise::python {
 
-/// A task's function, with the context variables and NumPy's error state of its launch. Calls require the GIL.
+/// A task's function, with the context variables, NumPy's error state and the streams of its launch. Calls require the
+/// GIL.
 class Closure {
  public:
   /// The result may be released on any thread, without the GIL.
@@ -23,6 +24,7 @@ class Closure {
 
   py::object function_;
   py::object axis_orders_;
+  StandardStreams streams_ = get_standard_streams();
   py::object context_;      ///< Includes the error state of NumPy 2.
   py::object error_state_;  ///< Of NumPy 1, which keeps one for each thread. Null with NumPy 2.
 };

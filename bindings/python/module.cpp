@@ -5,6 +5,7 @@
 #include "../c/python_support.hpp"
 #include "closure.hpp"
 #include "file_writes.hpp"
+#include "index.hpp"
 #include "tasks.hpp"
 
 namespace reprise::python {
@@ -25,6 +26,12 @@ auto wrap_call(Body body) {
   };
 }
 
+/// Returns a method that calls `get` with the index of a tile.
+template <class Result>
+auto wrap_tile_getter(Result (Partition::*get)(std::size_t) const) {
+  return [get](const Partition& partition, Index tile) { return (partition.*get)(tile); };
+}
+
 void define_handles(py::module_& module) {
   py::class_<Subset> subset(module, "Subset", "An ordered list of element indices.");
   py::class_<SubsetList>(module, "SubsetList", "One subset for each point of an index launch.")
@@ -33,7 +40,8 @@ void define_handles(py::module_& module) {
   py::class_<Partition>(module, "Partition", "Consecutive tiles. It is a sequence of their subsets.")
       .def("__len__", &Partition::get_tile_count)
       .def("__getitem__",
-           [](const Partition& partition, py::ssize_t tile) {
+           [](const Partition& partition, py::handle index) {
+             const py::ssize_t tile = convert_integer(index);
              const auto count = static_cast<py::ssize_t>(partition.get_tile_count());
              if (tile < -count || tile >= count) {
                throw py::index_error("tile " + std::to_string(tile) + " is out of range for " + std::to_string(count) +
@@ -41,12 +49,12 @@ void define_handles(py::module_& module) {
              }
              return partition[(tile + count) % count];
            })
-      .def("get_padded_tile", &Partition::get_padded_tile, "tile"_a)
-      .def("get_interior", &Partition::get_interior, "tile"_a)
+      .def("get_padded_tile", wrap_tile_getter(&Partition::get_padded_tile), "tile"_a)
+      .def("get_interior", wrap_tile_getter(&Partition::get_interior), "tile"_a)
       .def_property_readonly("padded_tiles", &Partition::get_padded_tiles)
       .def_property_readonly("interiors", &Partition::get_interiors)
-      .def("get_offset", &Partition::get_offset, "tile"_a)
-      .def("get_placement", &Partition::get_placement, "tile"_a)
+      .def("get_offset", wrap_tile_getter(&Partition::get_offset), "tile"_a)
+      .def("get_placement", wrap_tile_getter(&Partition::get_placement), "tile"_a)
       .def_property_readonly("element_count", &Partition::get_element_count)
       .def_property_readonly("whole", &Partition::get_whole);
   py::class_<PythonAccess>(module, "Access", "The elements of a field that a task receives.")
@@ -67,6 +75,11 @@ void define_handles(py::module_& module) {
            [](const PythonField& field, const Partition& tiles) {
              return PythonAccess{field, tiles.get_tiles().handle};
            })
+      .def("__getitem__",
+           [](const PythonField&, py::handle key) {
+             throw py::type_error(std::string("a field takes a subset, a subset list or a partition, not ") +
+                                  Py_TYPE(key.ptr())->tp_name + "; see create_range and create_subset");
+           })
       .def_property_readonly("dtype", [](const PythonField& field) { return field.type->dtype; })
       .def_property_readonly(
           "_handle", [](const PythonField& field) { return std::pair(field.handle.slot, field.handle.generation); });
@@ -78,15 +91,14 @@ void define_handles(py::module_& module) {
 }
 
 void define_subset_calls(RuntimeClass& type) {
-  type.def("_create_partition", wrap_call<std::size_t, std::size_t>(
-                                    [](Runtime& runtime, CallSite site, auto element_count, auto tile_count) {
-                                      return runtime.create_partition(element_count, tile_count, site);
-                                    }));
+  type.def("_create_partition",
+           wrap_call<Index, Index>([](Runtime& runtime, CallSite site, auto element_count, auto tile_count) {
+             return runtime.create_partition(element_count, tile_count, site);
+           }));
   type.def("_create_partition", wrap_call<const Indices&>([](Runtime& runtime, CallSite site, const Indices& sizes) {
              return runtime.create_partition(std::span(sizes.data(), sizes.size()), site);
            }));
-  type.def("create_range",
-           wrap_call<std::size_t, std::size_t>([](Runtime& runtime, CallSite site, auto begin, auto end) {
+  type.def("create_range", wrap_call<Index, Index>([](Runtime& runtime, CallSite site, auto begin, auto end) {
              return runtime.create_range(begin, end, site);
            }),
            "begin"_a, "end"_a, "The indices from begin up to, but without, end.");
@@ -110,15 +122,17 @@ void define_subset_calls(RuntimeClass& type) {
 
 void define_grid_calls(py::module_& module, RuntimeClass& type) {
   py::class_<GridAxis>(module, "GridAxis")
-      .def(py::init<std::size_t, std::size_t, std::size_t, bool>(), "cell_count"_a, "tile_count"_a = 1,
-           "ghost_width"_a = 0, "is_periodic"_a = false);
+      .def(py::init([](Index cell_count, Index tile_count, Index ghost_width, bool is_periodic) {
+             return GridAxis{cell_count, tile_count, ghost_width, is_periodic};
+           }),
+           "cell_count"_a, "tile_count"_a = 1, "ghost_width"_a = 0, "is_periodic"_a = false);
   // NumPy's last axis varies fastest, and the runtime's first.
   using Axes = const std::vector<GridAxis>&;
   type.def("_create_grid",
            wrap_call<Axes, std::uint8_t>([](Runtime& runtime, CallSite site, Axes axes, std::uint8_t stencil) {
              return runtime.create_grid({axes.rbegin(), axes.rend()}, Stencil{stencil}, site);
            }));
-  using Cell = const std::vector<std::size_t>&;
+  using Cell = const std::vector<Index>&;
   type.def("create_box",
            wrap_call<const Partition&, Cell, Cell>(
                [](Runtime& runtime, CallSite site, const Partition& grid, Cell begin, Cell end) {
@@ -185,10 +199,10 @@ void define_field_calls(RuntimeClass& type) {
 void define_store_calls(py::module_& module, RuntimeClass& type) {
   py::class_<NamedField>(module, "NamedField")
       .def(py::init([](const std::string& name, const PythonField& field, const std::vector<std::string>& dimensions,
-                       const std::vector<std::size_t>& shape, const Attributes& attributes) {
+                       const std::vector<Index>& shape, const Attributes& attributes) {
         NamedField named_field(name, field.handle);
         named_field.dimensions = dimensions;
-        named_field.shape = shape;
+        named_field.shape.assign(shape.begin(), shape.end());
         named_field.attributes = attributes;
         if (const py::dtype& dtype = field.type->base_dtype; dtype.attr("byteorder").cast<char>() == '>') {
           named_field.scalar = ValueType::get(dtype.attr("newbyteorder")()).element.stored_scalar;
@@ -221,8 +235,9 @@ void define_task_calls(RuntimeClass& type) {
       "As launch, with a placement hint before the arguments.");
   type.def(
       "launch_index",
-      [](PythonRuntime&, py::handle function, std::size_t point_count, const py::args& arguments,
-         const py::kwargs& options) { return launch_task(function, arguments, {.point_count = point_count}, options); },
+      [](PythonRuntime&, py::handle function, Index point_count, const py::args& arguments, const py::kwargs& options) {
+        return launch_task(function, arguments, {.point_count = point_count.value}, options);
+      },
       "As launch, with a point count before the arguments. Reduce or gather the result.");
 }
 
@@ -322,6 +337,7 @@ PYBIND11_MODULE(_reprise, module) {
   using namespace reprise;
   using namespace reprise::python;
   watch_file_writes();
+  watch_stream_assignments();
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);
@@ -335,7 +351,7 @@ PYBIND11_MODULE(_reprise, module) {
       });
     });
   });
-  module.def("is_in_concurrent_task", &reprise_is_in_concurrent_task);
+  module.def("prepare_netcdf_import", &prepare_netcdf_import);
   module.def("find_launch_variable", &find_launch_variable);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(

@@ -184,19 +184,19 @@ void check_views_released(const Task& task, const py::tuple& arguments) {
   }
 }
 
-/// netCDF4 releases the GIL in calls of a library that is not thread-safe, so its import ends concurrent tasks.
-std::atomic<bool> is_netcdf_imported = false;
+/// netCDF4 releases the GIL in calls of a library that is not thread-safe.
+constexpr const char* netcdf_cause = "Python tasks may call netCDF4, which is not thread-safe";
 
-void detect_netcdf_import() {
+void check_netcdf_import() {
   static const py::handle name = PyUnicode_InternFromString("netCDF4");
-  if (PyDict_Contains(PyImport_GetModuleDict(), name.ptr()) == 1) is_netcdf_imported = true;
+  if (PyDict_Contains(PyImport_GetModuleDict(), name.ptr()) == 1) reprise_require_single_worker(netcdf_cause);
 }
 
 /// Handing the GIL to a waiting thread costs more than a short task, so workers poll for their turn instead.
 std::unique_lock<std::timed_mutex> wait_for_turn(const Task& task) {
   using namespace std::chrono_literals;
   static std::timed_mutex mutex;
-  if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed) && !is_netcdf_imported) return {};
+  if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
   for (auto duration = 0us; !mutex.try_lock(); duration += turn_poll_interval) {
     if (duration < 20ms) {
       std::this_thread::sleep_for(turn_poll_interval);
@@ -235,13 +235,13 @@ void invoke_task(const TaskContext& context) {
   const auto start_time = std::chrono::steady_clock::now();
   try {
     const py::tuple arguments = decode_arguments(task, context);
+    check_netcdf_import();
     set_result(task, context, get_closure(context).call_function(arguments));
     if (context.staging_path != nullptr) {
       for (const int descriptor : output::list_writable_descriptors(context.staging_path))
         call_package("reprise._open_files", "release_descriptor", py::int_(descriptor));
     }
     check_views_released(task, arguments);
-    detect_netcdf_import();
   } catch (const py::error_already_set& error) {
     throw Error(error.what());
   }
@@ -362,10 +362,13 @@ Condition parse_condition(const Task& task, const py::kwargs& options) {
 
 }  // namespace
 
+void prepare_netcdf_import() {
+  if (is_python_task_running()) reprise_require_single_worker(netcdf_cause);
+}
+
 py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch,
                        const py::kwargs& options) {
   const Task& task = get_task(function);
-  detect_netcdf_import();
   const LaunchEncoder encoder(task, arguments);
   launch.closure = Closure::create(function, encoder.axis_orders);
   const Condition condition = parse_condition(task, options);

@@ -1,4 +1,5 @@
 #include "runtime/frontend.hpp"
+#include "runtime/task_order.hpp"
 
 #include <fmt/format.h>
 
@@ -19,10 +20,12 @@ Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::
   state.cursor = &no_prediction;
   backend_ = this->context.options.is_sequential ? create_sequential_backend(*this) : create_parallel_backend(*this);
   set_hooked_frontend(this);
+  set_ordered_context(&this->context);
 }
 
 Frontend::~Frontend() {
   set_hooked_frontend(nullptr);
+  set_ordered_context(nullptr);
   const InterpreterLockRelease release;
   const RuntimeScope scope;
   backend_.reset();

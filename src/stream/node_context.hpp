@@ -95,6 +95,8 @@ class Supervisor {
   /// CheckpointMismatch describes the parameters.
   virtual void reject_checkpoint(const std::string& /*message*/, std::uint64_t /*position*/,
                                  std::uint64_t /*last_request_position*/) {}
+  /// For any thread. Ends the process, and restarts the run with one worker on each node, or else synchronous launches.
+  virtual void restart_in_order(const std::string& /*cause*/, bool /*needs_single_worker*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
   /// Whether the program has opened another descriptor or C stream of standard output, which the runtime does not

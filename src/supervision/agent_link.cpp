@@ -68,6 +68,10 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     link_->send_message(CheckpointMismatch{message, position, last_request_position});
     link_->exit_program();
   }
+  void restart_in_order(const std::string& cause, bool needs_single_worker) override {
+    link_->send_message(OutputConflict{cause, !needs_single_worker, needs_single_worker});
+    link_->exit_program();
+  }
   [[noreturn]] void stop_run() override {
     link_->send_message(ProgramStop{});
     link_->exit_program();

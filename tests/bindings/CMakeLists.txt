@@ -35,3 +35,6 @@ target_link_libraries(array_program PRIVATE reprise::reprise)
 set_target_properties(array_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 set_source_files_properties(array_program.f90 PROPERTIES OBJECT_DEPENDS "${fortran_module_sources}")
 reprise_add_test(bindings_array_test SOURCES array_test.cpp DEPENDS reprise_cli array_program)
+string(REGEX MATCH "^[0-9]+" major_version ${CMAKE_Fortran_COMPILER_VERSION})
+target_compile_definitions(bindings_array_test PRIVATE
+                           REPRISE_GFORTRAN_VERSION=$<IF:$<STREQUAL:${CMAKE_Fortran_COMPILER_ID},GNU>,${major_version},0>)

@@ -70,8 +70,13 @@ program array_program
     call pass_text()
   case ('absent')
     call pass_absent_arguments()
-  case ('launch_component')
-    call reprise_launch(double_task, argument1=cells%level)
+  case ('launch_arrays')
+    call launch_with_arrays(cells)
+  case ('launch_texts')
+    call launch_with_texts()
+  case ('launch_byte')
+    call reprise_launch(length_task, argument1=1_int8, argument2='ab', argument3='', result=future)
+    call print_lengths()
   case ('growth')
     call grow_loop_state()
   case ('print')
@@ -108,6 +113,79 @@ contains
     call reprise_launch(double_task, argument1=values(1, [2, 3, 1]), result=future)
     call reprise_wait(future, values(2, :))
     print list, nint(values)
+  end subroutine
+
+  subroutine print_doubled()
+    real(real64), allocatable :: values(:)
+    allocate (values(reprise_get_future_length(future)))
+    call reprise_wait(future, values)
+    print list, nint(values)
+  end subroutine
+
+  subroutine launch_with_any_rank(values)
+    real(real64), intent(in) :: values(..)
+    call reprise_launch(double_task, argument1=values, result=future)
+  end subroutine
+
+  subroutine launch_with_arrays(dummy_cells)
+    type(cell), intent(in), target :: dummy_cells(:)
+    class(cell), allocatable :: wet_cells(:)
+    real(real64), pointer :: levels(:)
+    real(real64) :: table(2, 3)
+    complex(real64) :: amplitudes(2)
+    table = reshape([1, 2, 3, 4, 5, 6], shape(table))
+    associate (row => table(2, :))
+      call reprise_launch(double_task, argument1=row, result=future)
+    end associate
+    call print_doubled()
+    call reprise_launch(double_task, argument1=table(2, 3:3), result=future)
+    call print_doubled()
+    call launch_with_any_rank(table(:, 3:1:-2))
+    call print_doubled()
+    call reprise_launch(double_task, argument1=pack(table, table > 4), result=future)
+    call print_doubled()
+    levels => dummy_cells%level
+    call reprise_launch(double_task, argument1=levels, result=future)
+    call print_doubled()
+    call reprise_launch(double_task, argument1=cells%level, result=future)
+    call print_doubled()
+    call reprise_launch(double_task, argument1=dummy_cells(2:3)%level, result=future)
+    call print_doubled()
+    associate (named_levels => cells%level)
+      call reprise_launch(double_task, argument1=named_levels, result=future)
+    end associate
+    call print_doubled()
+    allocate (wet_cell :: wet_cells(2))
+    wet_cells%level = [7, 8]
+    call reprise_launch(double_task, argument1=wet_cells%level, result=future)
+    call print_doubled()
+    amplitudes = [(1, 10), (2, 20)]
+    call reprise_launch(double_task, argument1=amplitudes%re, result=future)
+    call print_doubled()
+    print list, nint(cells%depth)
+  end subroutine
+
+  subroutine print_lengths()
+    integer :: lengths(3)
+    call reprise_wait(future, lengths)
+    print list, lengths
+  end subroutine
+
+  subroutine launch_with_texts(absent_text)
+    character(*), intent(in), optional :: absent_text
+    character(8) :: text, blank
+    text = 'abc'
+    blank = ''
+    call reprise_launch(length_task, argument1=text, argument2=text(2:3), argument3=trim(text)//'!', result=future)
+    call print_lengths()
+    call reprise_launch(length_task, argument1='abc', argument2=trim(blank), argument3=7, result=future)
+    call print_lengths()
+    call reprise_launch(length_task, argument1=1, argument2=2, argument3=blank(:len_trim(blank)), result=future)
+    call print_lengths()
+    call reprise_launch(length_task, argument1=absent_text, argument2=4_'ab', argument3=['abc', 'def'], result=future)
+    call print_lengths()
+    call reprise_launch(length_task, argument1=[1_int8], argument2=.true., argument3=cells%label, result=future)
+    call print_lengths()
   end subroutine
 
   subroutine pass_polymorphic(polymorphic_cells)

@@ -8,6 +8,8 @@ namespace {
 
 using ::testing::HasSubstr;
 
+constexpr int gfortran_version = REPRISE_GFORTRAN_VERSION;  ///< 0 for another compiler.
+
 RunResult run_scenario(const std::string& scenario, const Arguments& options = {"--nodes", "2", "--workers", "1"}) {
   return run_reprise(options, {REPRISE_BINARY_DIRECTORY "/test-bin/array_program", scenario});
 }
@@ -29,10 +31,32 @@ TEST(FortranArrays, ArgumentsAfterAnAbsentOneKeepTheirIndex) {
   EXPECT_EQ(result.standard_output, "0 0 2\n1 0 1\n") << result;
 }
 
-TEST(FortranArrays, LaunchRefusesAComponentThatTheCompilerPassesIncorrectly) {
-  const RunResult result = run_scenario("launch_component");
-  EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, HasSubstr("pass a copy"));
+TEST(FortranArrays, LaunchTakesComponentsSectionsAndAssociateNames) {
+  const RunResult result = run_scenario("launch_arrays");
+  const std::string plain_rows = "4 8 12\n12\n10 12 2 4\n10 12\n22 24 26\n";
+  if (gfortran_version == 13) {
+    EXPECT_EQ(result.standard_output, plain_rows) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("pass a copy"));
+  } else {
+    EXPECT_EQ(result.standard_output, plain_rows + "22 24 26\n24 26\n22 24 26\n14 16\n2 4\n1 2 3\n") << result;
+  }
+}
+
+TEST(FortranArrays, TextsOfALaunchKeepTheirLength) {
+  const RunResult result = run_scenario("launch_texts");
+  EXPECT_EQ(result.standard_output,
+            std::string("8 2 4\n3 0 1\n1 1 0\n0 8 6\n") + (gfortran_version == 13 ? "" : "1 4 6\n"))
+      << result;
+}
+
+TEST(FortranArrays, LaunchNeverTakesAByteForAnEmptyText) {
+  const RunResult result = run_scenario("launch_byte");
+  if (gfortran_version == 12) {
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr("an array, such as [value]"));
+  } else {
+    EXPECT_EQ(result.standard_output, "1 2 0\n") << result;
+  }
 }
 
 TEST(FortranArrays, LoopStateMayGrow) {

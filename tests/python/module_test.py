@@ -33,6 +33,10 @@ def exchange_error_mode(tile: Read) -> int:
     return ERROR_MODES.index(np.seterr(all="print")["divide"])
 
 
+def return_matrices(matrices) -> list[np.dtype((float, (2, 3)))]:
+    return matrices
+
+
 def keep_view(tile: Read):
     observations.append(tile[1:])
 
@@ -176,6 +180,40 @@ class ModuleTest(unittest.TestCase):
         for dtype, threshold in [(">i4", 10), (">f4", 0), ("m8[s]", 0)]:
             with self.subTest(dtype), self.assertRaisesRegex((TypeError, reprise.Error), "the predicate"):
                 launch_predicated(dtype, 300, threshold)
+
+    def test_an_index_is_an_integer_and_a_subset_takes_one_list_of_them(self):
+        runtime, mask = self.runtime, np.eye(2, dtype=bool)
+        grid = runtime.create_grid([reprise.GridAxis(4), reprise.GridAxis(np.int16(4))])
+        runtime.write(self.field[self.tiles.whole], np.arange(5))
+        for indices in np.nonzero(mask.ravel()), np.flatnonzero(mask), (0, 3), np.arange(4, dtype=np.uint8)[::3]:
+            self.assertEqual(runtime.read(self.field[runtime.create_subset(indices)]).tolist(), [0, 3])
+        for call, message in [
+                (lambda: runtime.create_subset(np.nonzero(mask)), r"shape \(2, 2\).*ravel_multi_index"),
+                (lambda: runtime.create_subset(np.argwhere(mask[:1])), r"shape \(1, 2\)"),
+                (lambda: runtime.create_subset((mask[0],)), "is a mask"),
+                (lambda: runtime.create_partition([[1, 2], [3, 4]]), "sizes has the shape"),
+                (lambda: runtime.create_partition(np.float32(7.5), 2), "must be an integer, not .*7.5"),
+                (lambda: runtime.create_range(0, np.float32(2.5)), "must be an integer, not .*2.5"),
+                (lambda: runtime.create_range(0, -1), "at least 0, not -1"),
+                (lambda: runtime.create_box(grid, mask[0], [2, 2]), "must be an integer, not .*True"),
+                (lambda: runtime.create_box(grid, np.float32([0.5, 0]), [2, 2]), "must be an integer"),
+                (lambda: runtime.create_box(grid, np.nonzero(mask), [2, 2]), "only integer scalar arrays"),
+                (lambda: runtime.launch_index(record, np.float32(1.5), 0), "must be an integer"),
+                (lambda: reprise.GridAxis(np.float32(4.5)), "must be an integer"),
+                (lambda: self.tiles[np.float32(0.5)], "must be an integer"),
+                (lambda: self.tiles.get_offset(-1), "at least 0, not -1"),
+                (lambda: self.field[np.nonzero(mask)], "not tuple; see create_range and create_subset")]:
+            with self.subTest(message), self.assertRaisesRegex((TypeError, ValueError), message):
+                call()
+
+    def test_values_do_not_depend_on_their_order_in_memory(self):
+        runtime, values = self.runtime, np.arange(30.0).reshape(5, 2, 3)
+        access = runtime.create_field("matrices", self.tiles, (float, (2, 3)))[self.tiles.whole]
+        for array in np.asfortranarray(values), values[::-1, :, ::-1].copy()[::-1, :, ::-1]:
+            runtime.write(access, array)
+            self.assertEqual(runtime.read(access).tolist(), values.tolist())
+            future = runtime.launch(return_matrices, array)
+            self.assertEqual(runtime.wait(runtime.launch(return_matrices, future)).tolist(), values.tolist())
 
     def test_misuse_is_refused_and_the_runtime_stays_usable(self):
         runtime, access = self.runtime, self.field[self.tiles[0]]

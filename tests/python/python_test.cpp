@@ -10,6 +10,16 @@ TEST_F(Python, ModuleWorksInOneProcess) {
   run_script(REPRISE_PYTHON " -B -m unittest discover $source/tests/python '*_test.py'");
 }
 
+TEST_F(Python, RedirectedLinesGoWhereTheyDoInASequentialRun) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+for name in $(grep -o 'test_[a-z_]*' $source/tests/python/redirections.py); do
+  reprise run --nodes 1 --workers 3 -- $python $source/tests/python/redirections.py RedirectionTest.$name
+done
+reprise run --nodes 1 --workers 3 -- $python $source/tests/python/redirections.py replace 2> errors ||
+  grep -o -m 1 'restore the stream' errors)script");
+  EXPECT_EQ(output, "task\nrestore the stream\n");
+}
+
 TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"(
     reprise run --sequential -- $python $source/tests/python/model.py expected > expected.txt

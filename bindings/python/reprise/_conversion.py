@@ -27,6 +27,17 @@ def convert_values(values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     return array
 
 
+def convert_indices(name: str, values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Several dimensions may hold coordinates as well as flat indices, so they are refused."""
+    source = np.asarray(values)
+    if source.dtype == bool:
+        raise TypeError(f"{name} is a mask; pass numpy.flatnonzero(mask)")
+    if source.ndim > 1:
+        raise ValueError(f"{name} has the shape {source.shape}, but must have one dimension; pass "
+                         f"numpy.ravel_multi_index(coordinates, shape) for coordinates, or numpy.ravel({name})")
+    return convert_values(values, dtype)
+
+
 def convert_scalars(values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     if dtype.names is not None:
         return convert_structures(values, dtype, dtype.names)

@@ -8,6 +8,7 @@ from importlib.machinery import PathFinder
 from pathlib import Path
 from types import ModuleType
 
+from ._reprise import prepare_netcdf_import
 from ._signature import declare_input_file
 
 STANDARD_LIBRARY = sysconfig.get_path("stdlib")
@@ -28,6 +29,8 @@ class ModuleObserver:
     """An entry of sys.meta_path that declares a module, and leaves its import to the other entries."""
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
+        if name == "netCDF4":
+            prepare_netcdf_import()
         if spec := PathFinder.find_spec(name, path, target):
             declare_module_file(spec.origin)
 

@@ -16,12 +16,11 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _reprise
-from ._conversion import check_box_shape, convert_values
+from ._conversion import check_box_shape, convert_indices, convert_values
 from ._environment import observe_environment
 from ._error_state import isolate_error_states
 from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects, restore_shared_objects
 from ._modules import declare_modules
-from ._redirection import isolate_redirections
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._signature import check_skipped_bound_values
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, describe_element, encode_dtype, encode_value
@@ -125,7 +124,6 @@ def wait_before_shutdown() -> None:
 wait_before_shutdown()
 observe_environment()
 isolate_error_states()
-isolate_redirections()
 
 
 class Runtime(_reprise.Runtime):  # type: ignore[misc]
@@ -164,7 +162,7 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         """Takes an element count and a tile count, or the size of each tile."""
         if tile_count is not None:
             return self._create_partition(sizes, tile_count)
-        return self._create_partition(convert_values(sizes, INDEX_DTYPE))
+        return self._create_partition(convert_indices("sizes", sizes, INDEX_DTYPE))
 
     def create_grid(self, axes: Sequence[GridAxis], stencil: Literal["box", "star", "local"] = "box") -> Partition:
         """A grid with ghost cells. The axes are in NumPy's order, so the last varies fastest."""
@@ -173,9 +171,10 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         return self._create_grid(axes, STENCILS.index(stencil))
 
     def create_subset(self, indices: ArrayLike) -> Subset:
-        if np.asarray(indices).dtype == bool:
-            raise TypeError("indices is a mask; pass numpy.flatnonzero(mask)")
-        return self._create_subset(convert_values(indices, np.dtype(np.intp)).view(INDEX_DTYPE))
+        """Takes one list of flat indices, which may be the only member of the result of numpy.nonzero."""
+        if isinstance(indices, tuple) and len(indices) == 1:
+            indices = indices[0]
+        return self._create_subset(convert_indices("indices", indices, np.dtype(np.intp)).view(INDEX_DTYPE))
 
     def create_field(self, name: str, tiles: Partition, dtype: DTypeLike = np.float64) -> Field:
         """A zeroed field. With a dtype such as (float, 3), a view has the shape (element count, 3)."""

@@ -8,7 +8,8 @@ import gc
 import inspect
 import marshal
 import os
-from collections.abc import Callable
+import traceback
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
 from typing import Annotated, Any, NamedTuple, get_args, get_origin
 
@@ -97,6 +98,23 @@ def list_global_names(code: CodeType) -> list[str]:
     return [*code.co_names, *(name for nested_code in nested_codes for name in list_global_names(nested_code))]
 
 
+def iterate_constants(constants: tuple[Any, ...]) -> Iterator[Any]:
+    for value in constants:
+        yield value
+        if isinstance(value, (CodeType, tuple)):
+            yield from iterate_constants(value.co_consts if isinstance(value, CodeType) else value)
+
+
+def list_literal_defaults(function: FunctionType) -> list[Any]:
+    """Replaces a computed default, such as time.time(), by None, if the code that defines function is still running."""
+    defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    for frame, _ in traceback.walk_stack(inspect.currentframe()) if defaults else ():
+        constant_ids = set(map(id, iterate_constants(frame.f_code.co_consts)))
+        if id(function.__code__) in constant_ids:
+            return [value if id(value) in constant_ids else None for value in defaults]
+    return defaults
+
+
 def encode_inline_code(function: Any, visited_ids: set[int]) -> tuple[Any, ...]:
     """Encodes function and the global ones that it names, unless a file holds them, which is a declared input."""
     if not callable(function) or id(function) in visited_ids:
@@ -105,7 +123,7 @@ def encode_inline_code(function: Any, visited_ids: set[int]) -> tuple[Any, ...]:
     wrapped_code = encode_inline_code(inspect.getattr_static(function, "__wrapped__", None), visited_ids)
     if type(function) is not FunctionType or os.path.isabs(function.__code__.co_filename):
         return wrapped_code
-    defaults = encode_constant((*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()))
+    defaults = encode_constant(tuple(list_literal_defaults(function)))
     callees = [function.__globals__.get(name) for name in list_global_names(function.__code__)]
     encoded_callees = [encode_inline_code(callee, visited_ids) for callee in callees]
     return encode_code(function.__code__), defaults, *wrapped_code, *filter(None, encoded_callees)

@@ -95,7 +95,6 @@ struct FortranLibrary {
   void (*start_write)(FortranStatement*);
   void (*finish_write)(FortranStatement*);
   int (*get_descriptor)(std::int32_t* unit);
-  std::int32_t (*translate_unit)(std::int32_t unit);  ///< Of libreprise, or null.
 };
 
 /// Returns the handle with which dlsym() finds the hidden definition of `symbol` in a library that the program has
@@ -117,11 +116,9 @@ void* find_library(const char* symbol, void* caller_address) {
 /// A process may have several copies of libgfortran, each with its own units.
 FortranLibrary find_fortran_library(void* caller_address) {
   if (void* start_write = NextSymbol<"_gfortran_st_write">::get_address()) {
-    return {
-        reinterpret_cast<void (*)(FortranStatement*)>(start_write),
-        reinterpret_cast<void (*)(FortranStatement*)>(NextSymbol<"_gfortran_st_write_done">::get_address()),
-        reinterpret_cast<int (*)(std::int32_t*)>(NextSymbol<"_gfortran_fnum_i4">::get_address()),
-        reinterpret_cast<std::int32_t (*)(std::int32_t)>(NextSymbol<"reprise_fortran_translate_unit">::get_address())};
+    return {reinterpret_cast<void (*)(FortranStatement*)>(start_write),
+            reinterpret_cast<void (*)(FortranStatement*)>(NextSymbol<"_gfortran_st_write_done">::get_address()),
+            reinterpret_cast<int (*)(std::int32_t*)>(NextSymbol<"_gfortran_fnum_i4">::get_address())};
   }
   [[gnu::tls_model("initial-exec")]] static thread_local FortranLibrary library;
   [[gnu::tls_model("initial-exec")]] static thread_local std::uintptr_t cached_page;  // 0 for a global library.
@@ -129,12 +126,9 @@ FortranLibrary find_fortran_library(void* caller_address) {
   if (library.start_write != nullptr && (cached_page == 0 || cached_page == page)) return library;
   void* handle = find_library("_gfortran_st_write", caller_address);
   cached_page = handle == RTLD_NEXT ? 0 : page;
-  void* translate_unit = dlsym(handle, "reprise_fortran_translate_unit");
-  if (translate_unit == nullptr) dlerror();
   return library = {reinterpret_cast<void (*)(FortranStatement*)>(dlsym(handle, "_gfortran_st_write")),
                     reinterpret_cast<void (*)(FortranStatement*)>(dlsym(handle, "_gfortran_st_write_done")),
-                    reinterpret_cast<int (*)(std::int32_t*)>(dlsym(handle, "_gfortran_fnum_i4")),
-                    reinterpret_cast<std::int32_t (*)(std::int32_t)>(translate_unit)};
+                    reinterpret_cast<int (*)(std::int32_t*)>(dlsym(handle, "_gfortran_fnum_i4"))};
 }
 
 struct FileBuffer : std::filebuf {
@@ -356,8 +350,7 @@ void _gfortran_st_write(FortranStatement* statement) {
   const bool is_diagnostic = (statement->unit == 0 || statement->unit == 6) && is_in_task();
   if (fortran_write_depth++ == 0 && (statement->flags & internal_unit_flag) == 0 && !is_diagnostic &&
       library.get_descriptor != nullptr) {
-    std::int32_t unit = library.translate_unit != nullptr ? library.translate_unit(statement->unit) : statement->unit;
-    const int descriptor = library.get_descriptor(&unit);
+    const int descriptor = library.get_descriptor(&statement->unit);
     if (get_watched_writes(descriptor) != WatchedWrites::none) {
       set_watched_writes(descriptor, WatchedWrites::fortran_statements);
       check_write(descriptor);

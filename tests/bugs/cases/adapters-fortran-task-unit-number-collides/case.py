@@ -20,8 +20,10 @@ def check_outputs(scenario: Scenario) -> Verdict:
         if not (path := directory / f"tile_{point}.txt").exists()
         or path.read_text() != "".join(f"{point + 1:8}{row + 1:8}\n" for row in range(ROW_COUNT))
     ]
-    outcome = select_outcome(result.status == 0 and not wrong_points, result.status == 1)
-    return outcome, "the files of a sequential run", f"status {result.status}, wrong files for points {wrong_points}"
+    is_exact = result.status == 0 and not wrong_points and "epoch 2" not in result.error
+    outcome = select_outcome(is_exact, result.status == 1)
+    actual = f"{result.describe_result()}, wrong files for points {wrong_points}"
+    return outcome, "the files of a sequential run, without a restart", actual
 
 
 run_scenario(check_outputs)

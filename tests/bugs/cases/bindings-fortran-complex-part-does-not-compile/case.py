@@ -1,4 +1,4 @@
-"""Bug: `reprise_write_field(field, subset, amplitudes%im)` is an internal compiler error.
+"""Bug: `reprise_write_field(field, subset, amplitudes%im)` is an internal compiler error of gfortran 12 and 13.
 
 Trigger: the real or imaginary part of a complex array as an argument. The control passes `aimag(amplitudes)`.
 """

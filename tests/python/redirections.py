@@ -1,4 +1,4 @@
-"""Tasks that redirect sys.stdout."""
+"""Tasks that redirect sys.stdout. python_test.cpp starts each test in a run with several workers."""
 
 import io
 import sys
@@ -41,6 +41,25 @@ def capture_pool_line() -> bool:
     return lines.getvalue() == "pool\n"
 
 
+shared_pool = ThreadPoolExecutor(1)
+
+
+def capture_shared_pool_line(point: PointIndex) -> bool:
+    with redirect_stdout(io.StringIO()) as lines:
+        sleep(0.002)
+        shared_pool.submit(print, point).result()
+    return lines.getvalue() == f"{point}\n"
+
+
+def print_line() -> bool:
+    shared_pool.submit(print, "task").result()
+    return True
+
+
+def replace_stream():
+    sys.stdout = io.StringIO()
+
+
 class RedirectionTest(unittest.TestCase):
     def setUp(self):
         self.runtime = reprise.Runtime()
@@ -79,3 +98,28 @@ class RedirectionTest(unittest.TestCase):
                 self.assertTrue(runtime.wait(runtime.gather(results)).all())
             self.assertIs(sys.stdout, lines)
         self.assertEqual(lines.getvalue().split(), ["INNER", "outer"] * 50)
+
+    def test_a_shared_pool_follows_the_redirection_of_each_task(self):
+        for _ in range(5):
+            results = self.runtime.launch_index(capture_shared_pool_line, 8)
+            self.assertTrue(self.runtime.wait(self.runtime.gather(results)).all())
+
+    def test_the_program_captures_no_line_of_an_earlier_task(self):
+        future = self.runtime.launch(print_line)
+        with redirect_stdout(io.StringIO()) as lines:
+            self.runtime.wait(future)
+        self.assertEqual(lines.getvalue(), "")
+
+    def test_other_modules_keep_plain_attributes(self):
+        module = type(sys)("module")
+        self.assertFalse(hasattr(module, "stdout"))
+        module.stdout = 1
+        self.assertEqual((module.stdout, vars(module)["stdout"]), (1, 1))
+        del module.stdout
+        self.assertRaisesRegex(AttributeError, "'module' has no attribute 'stdout'", getattr, module, "stdout")
+
+
+if sys.argv[1] == "replace":
+    reprise.Runtime().launch(replace_stream)
+else:
+    unittest.main()

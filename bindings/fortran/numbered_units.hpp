@@ -24,7 +24,7 @@ Function* find_function(const char* name) {
 /// Only the issuing thread can wait for tasks. Any other may belong to a task, as the threads of OpenMP do.
 bool can_wait_for_tasks();
 
-/// Returns libgfortran's number for the unit that the calling task or program knows as `number`.
-std::int32_t translate_unit(std::int32_t number);
+/// Precedes a statement on the unit `number`. May wait for another task, or restart the run.
+void record_unit_use(std::int32_t number);
 
 }  // namespace reprise::bindings

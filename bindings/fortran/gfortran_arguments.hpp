@@ -1,0 +1,120 @@
+// Converts the arguments of reprise_launch from gfortran's own descriptors. With a bind(c) interface, that compiler
+// would shift the caller's array for a component such as cells%level, or pass another component.
+#pragma once
+
+#include <array>
+#include <cstdarg>
+
+#include "fortran/descriptor.hpp"
+
+namespace reprise::bindings {
+
+/// The layout since GCC 8. Only an argument of class(*) has more than `rank` dimensions and the members after them.
+struct GfortranDescriptor {
+  enum class Type : std::int8_t { integer = 1, logical, real, complex, derived, character };
+
+  struct Dimension {
+    std::ptrdiff_t stride;
+    std::ptrdiff_t lower_bound;
+    std::ptrdiff_t upper_bound;
+  };
+
+  struct DynamicType {
+    std::int32_t name_hash;
+    std::size_t size;  ///< Of an element, or of one character.
+  };
+
+  void* address;
+  std::ptrdiff_t offset;
+  std::size_t element_size;
+  std::int32_t version;
+  std::int8_t rank;
+  Type type;
+  std::int16_t attribute;
+  std::ptrdiff_t stride_unit;
+  std::array<Dimension, CFI_MAX_RANK> dimensions;
+  const DynamicType* dynamic_type;
+  std::size_t text_length;
+};
+
+/// Owns the standard descriptors of one launch.
+class GfortranArguments {
+ public:
+  /// The 8 arguments, `output_path` and `default_result`.
+  static constexpr std::size_t value_count = 10;
+  static constexpr std::size_t path_index = 8;
+  using Values = std::array<Descriptor, value_count>;
+
+  /// Each returns null for an absent argument.
+  Descriptor convert_accesses(const GfortranDescriptor* accesses) {
+    if (accesses == nullptr) return nullptr;
+    CFI_cdesc_t& array = add_descriptor(accesses->address, sizeof(reprise_access), 1, CFI_type_struct);
+    array.dim[0] = convert_dimension(accesses->dimensions[0], sizeof(reprise_access));
+    return &array;
+  }
+  Descriptor convert_value(const GfortranDescriptor* value) {
+    if (value == nullptr) return nullptr;
+    if (value->rank != 0 || value->element_size < sizeof(std::int32_t) ||
+        value->type > GfortranDescriptor::Type::derived || (is_polymorphic && value->text_length != 0))
+      return convert_general_value(*value);
+    return &add_descriptor(value->address, value->element_size, 0, convert_type(*value));
+  }
+  /// The result has no length until assign_text_lengths().
+  Descriptor convert_path(const char* path) {
+    return path != nullptr ? &add_descriptor(const_cast<char*>(path), 0, 0, CFI_type_char) : nullptr;
+  }
+
+  /// `hidden_arguments` follow `default_result`. Throws if the compiler has passed too little.
+  void assign_text_lengths(Values& values, std::va_list hidden_arguments) {
+    if constexpr (is_polymorphic) {
+      const auto length = va_arg(hidden_arguments, std::size_t);
+      if (values[path_index] != nullptr) const_cast<CFI_cdesc_t*>(values[path_index])->elem_len = length;
+    } else {
+      for (std::size_t index = 1; index < value_count; ++index) va_arg(hidden_arguments, const char*);
+      std::array<std::size_t, value_count> lengths;
+      std::size_t length_bits = 0;
+      for (std::size_t& length : lengths) length_bits |= length = va_arg(hidden_arguments, std::size_t);
+      if (length_bits != 0 || has_general_value_) correct_texts(values, lengths);
+    }
+  }
+
+ private:
+  /// Up to version 12, an argument of class(*) loses the offset of a component, and from 13.3 on, one of type(*) loses
+  /// the length of a text.
+  static constexpr bool is_polymorphic = REPRISE_GFORTRAN_VERSION > 12;
+
+  using Storage = CFI_CDESC_T(CFI_MAX_RANK);
+
+  static CFI_dim_t convert_dimension(const GfortranDescriptor::Dimension& dimension, std::ptrdiff_t stride_unit) {
+    return {0, dimension.upper_bound - dimension.lower_bound + 1,
+            (dimension.stride != 0 ? dimension.stride : 1) * stride_unit};
+  }
+
+  static CFI_type_t convert_type(const GfortranDescriptor& value) {
+    using enum GfortranDescriptor::Type;
+    if (value.type < integer || value.type > character) return CFI_type_other;
+    if (value.type >= derived) return value.type == derived ? CFI_type_struct : CFI_type_char;
+    const std::size_t kind = value.type == complex ? value.element_size / 2 : value.element_size;
+    return static_cast<CFI_type_t>(static_cast<std::size_t>(value.type) + (kind << CFI_type_kind_shift));
+  }
+
+  CFI_cdesc_t& add_descriptor(void* address, std::size_t element_size, std::int8_t rank, CFI_type_t type) {
+    auto& descriptor = reinterpret_cast<CFI_cdesc_t&>(descriptors_[descriptor_count_++]);
+    descriptor.base_addr = address;
+    descriptor.elem_len = element_size;
+    descriptor.rank = rank;
+    descriptor.attribute = CFI_attribute_other;
+    descriptor.type = type;
+    return descriptor;
+  }
+
+  [[gnu::noinline]] Descriptor convert_general_value(const GfortranDescriptor& value);
+  [[gnu::noinline]] void correct_texts(Values& values, std::span<const std::size_t> lengths);
+
+  std::size_t descriptor_count_ = 0;
+  bool has_general_value_ = false;
+  TextLengths texts_;
+  std::array<Storage, value_count + 1> descriptors_;
+};
+
+}  // namespace reprise::bindings

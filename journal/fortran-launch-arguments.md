@@ -1,0 +1,37 @@
+# How `reprise_launch` receives its arguments
+
+**Problem.** In 0.5.0, `reprise_launch` refused components, `associate` names, pointers with a stride and strided sections of one
+element, which had worked in 0.4.0. Its eight arguments have any type and rank, so it cannot be generic.
+
+**Options.** 23 forms of actual argument were compiled against each kind of dummy, with gfortran 12.2 and 16.2. The two best kinds were
+also tried with 13.4, 14.4 and 15.3. All dummies have an assumed rank, except where stated.
+
+| Dummy | 12 | 13 | 14 to 16 |
+| --- | --- | --- | --- |
+| `bind(c)`, as in 0.4.0 | Shifts the caller's allocatable array for `cells%level` | | The same in 16 |
+| `bind(c)` and `contiguous`, as in 0.5.0 | Passes the first component | | The same in 16 |
+| `type(*)` | All arrays are right, but `z%im` crashes the compiler. Text lengths are hidden arguments | The same, without the lengths | Arrays are right, and text lengths are lost |
+| `type(*)` and `contiguous` | As `type(*)`, and an assumed-rank actual argument crashes the compiler too | | As `type(*)` in 16 |
+| `class(*)` | Passes the first component, which the callee can detect | The same | Everything is right |
+| `real` of rank 1 | `state%z%im` silently gives both parts in turn. Takes no assumed rank | | Takes no assumed rank |
+| The same with `contiguous` | An `associate` name for a row silently gives consecutive elements | | Takes no assumed rank |
+
+No kind is right for every version, which is why the earlier attempts failed: they looked for one.
+
+**Decision.** The module works only with the compiler that built it, so the build chooses: `type(*)` for gfortran 12, `class(*)` from 13 on,
+and the standard `bind(c)` for other compilers. For gfortran, C++ defines the module procedure itself and reads that compiler's descriptors.
+A Fortran wrapper would hide the caller's return address, which locates a launch, and could not pass on the type of a `class(*)` array.
+
+**What remains,** each as an error:
+
+- gfortran 12 passes an `int8` scalar and an empty character expression with the same bits, so both are refused. `trim` of a blank text, the only
+  common form that depends on data, is recognized by libgfortran's address for empty results. No sentinel can count the hidden lengths, since
+  every absent argument adds a zero.
+- gfortran 12 and 13 crash on `z%im` for every assumed-rank dummy that is not `bind(c)`. Specific procedures for each rank would turn that into
+  a wrong answer for `state%z%im`.
+- gfortran 13 loses the offset of a component, so `reprise_launch` refuses one there.
+
+gfortran 12 also passes `state%z%re` as the complex array, for any procedure with a `type(*)` dummy. The task then finds twice as many values.
+
+**Cost.** With gfortran 12, a launch of another node takes 39 ns instead of 22 ns: the best times of `launch-cost` on a loaded machine. The caller pushes
+19 more words, and the callee converts the descriptors. Copying them as an array cost 6 ns more, and unrolling the reads of the lengths gained nothing.
