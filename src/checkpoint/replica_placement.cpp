@@ -14,10 +14,6 @@ constexpr std::size_t required_domain_count = 2;
 
 using Machine = std::vector<const StoragePeer*>;
 
-std::size_t count_max_adjacent_losses(const StoragePeer& peer) {
-  return std::max<std::size_t>(1, peer.machine_count / 4);
-}
-
 /// The number of different values of `key` among `peers`, up to `max_count`.
 std::size_t count_distinct(std::span<const StoragePeer> peers, std::string StoragePeer::*key, std::size_t max_count) {
   std::set<std::string_view> values;
@@ -68,6 +64,10 @@ std::vector<std::size_t> order_machine_indices(std::size_t machine_count, std::s
 }
 
 }  // namespace
+
+std::size_t count_max_adjacent_losses(const StoragePeer& peer) {
+  return std::max<std::size_t>(1, peer.machine_count / 4);
+}
 
 std::size_t count_required_copies(std::span<const StoragePeer> peers) {
   return count_distinct(peers, &StoragePeer::machine, replication_factor);

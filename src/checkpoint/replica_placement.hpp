@@ -14,6 +14,9 @@ namespace reprise::storage {
 
 inline constexpr std::size_t replication_factor = 3;
 
+/// The most adjacent machines that a correlated loss takes from the host list of `peer`.
+std::size_t count_max_adjacent_losses(const StoragePeer& peer);
+
 /// Returns the number of machines that must hold a copy: replication_factor, or all those of `peers`.
 std::size_t count_required_copies(std::span<const StoragePeer> peers);
 

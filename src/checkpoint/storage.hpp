@@ -29,7 +29,7 @@ struct StoragePeer {
   Address address;                  ///< The listener of its StorageServer.
   std::uint32_t machine_index = 0;  ///< Among the machines of the whole host list, in order of first appearance.
   std::uint32_t machine_count = 1;  ///< Of the whole host list.
-  std::string domain{};             ///< The failure domain. The nodes without a label count as one.
+  std::string domain{};             ///< Its failure domain. Empty unless the run has several.
 };
 
 /// How long the verification of the content of a stored copy stays valid.
@@ -63,6 +63,13 @@ class StorageServer {
 std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
                                                      StorageServerOptions options);
 
+/// What the programs have found out about the directories of their output files. The highest value counts.
+enum class Sharing : std::uint8_t {
+  unknown,
+  verified,  ///< All machines were present, and those that were asked have seen a directory.
+  refuted    ///< Some machine lacks one.
+};
+
 /// What a StorageClient needs from the agents. Calls come from background threads and must return promptly.
 class StorageObserver {
  public:
@@ -79,6 +86,7 @@ class StorageObserver {
   virtual void report_unreachable_spare(NodeId /*id*/, const std::string& /*cause*/) {}
   /// The disk of the node's directory has failed. A process that another node can replace does not return.
   virtual void report_failed_disk(const std::string& /*cause*/) {}
+  virtual void report_sharing(Sharing /*sharing*/) {}
   /// The bytes that `activity` has left and its rate, for the user. Empty when it is over.
   virtual void report_storage_progress(const std::string& /*activity*/, const std::string& /*text*/) {}
 };
@@ -89,8 +97,7 @@ struct StorageClientOptions {
   std::uint32_t node_index = 0;
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   std::uint32_t agent_count = 0;     ///< All nodes of the run, spares and failed ones included.
-  /// An absent node may never have been asked whether it shares a directory, and may yet get rank 0.
-  bool may_have_unseen_nodes = false;
+  bool is_sharing_verified = false;  ///< An earlier epoch has reported Sharing::verified, and none Sharing::refuted.
   bool is_directory_shared = false;
   /// In the node's directory, and emptied at start-up. Holds tiles and output files until they are replicated.
   Path staging_directory;

@@ -15,6 +15,7 @@ struct NodeOptions {
   std::optional<std::uint16_t> port;
   std::string secret_file;
   std::string interface;
+  std::string failure_domain;
 };
 
 /// `reprise node`.

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <map>
+#include <iterator>
 #include <regex>
 #include <set>
 #include <sstream>
@@ -14,15 +14,46 @@
 
 namespace reprise::cli {
 
-std::vector<std::string> read_host_file(const std::string& path) {
+namespace {
+
+/// Returns the words of each line that has any.
+std::vector<std::vector<std::string>> read_host_lines(const std::string& path) {
   std::string text = read_file(get_system_disk(), path);
   if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
-  std::istringstream lines(text);
-  std::vector<std::string> entries;
-  for (std::string line, word; std::getline(lines, line);) {
-    if (std::istringstream(line.substr(0, line.find('#'))) >> word) entries.push_back(word);
+  std::istringstream stream(text);
+  std::vector<std::vector<std::string>> lines;
+  for (std::string line; std::getline(stream, line);) {
+    std::istringstream line_stream(line.substr(0, line.find('#')));
+    std::vector<std::string> words(std::istream_iterator<std::string>(line_stream), {});
+    if (!words.empty()) lines.push_back(std::move(words));
   }
+  return lines;
+}
+
+}  // namespace
+
+std::vector<std::string> read_host_file(const std::string& path) {
+  std::vector<std::string> entries;
+  for (const auto& words : read_host_lines(path)) entries.push_back(words.front());
   return entries;
+}
+
+std::map<std::string, std::string> read_failure_domains(const std::string& path) {
+  constexpr std::string_view prefix = "domain=";
+  std::map<std::string, std::string> domains;
+  for (const auto& words : read_host_lines(path)) {
+    for (const std::string& word : words) {
+      if (!word.starts_with(prefix)) continue;
+      const std::string host = parse_hosts({words.front()}, 1).front().host;
+      const std::string name = word.substr(prefix.size());
+      if (name.empty()) throw std::invalid_argument(fmt::format("{}: domain= of host \"{}\" has no name", path, host));
+      if (const std::string& first_name = domains.emplace(host, name).first->second; first_name != name) {
+        throw std::invalid_argument(
+            fmt::format("{}: host \"{}\" has both domain={} and domain={}", path, host, first_name, name));
+      }
+    }
+  }
+  return domains;
 }
 
 std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,10 @@ namespace reprise::cli {
 
 /// Returns the first word of each line. Blank lines and text after `#` are ignored.
 std::vector<std::string> read_host_file(const std::string& path);
+
+/// Returns the NAME of each host that has a word `domain=NAME` in the host file. Throws std::invalid_argument if a NAME
+/// is empty, or if a host has two.
+std::map<std::string, std::string> read_failure_domains(const std::string& path);
 
 /// Parses entries of the form HOST or HOST:PORT. A host that recurs without a port gets the next block of ports.
 /// Throws std::invalid_argument.

@@ -11,6 +11,7 @@
 #include "cli/remote_protocol.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/usage_error.hpp"
+#include "cluster/system/end_notifier_process.hpp"
 #include "execution/worker_thread.hpp"
 
 namespace reprise::cli {
@@ -182,7 +183,8 @@ void add_node_options(CLI::App& command, NodeOptions& node) {
 }
 
 void add_node_command(CLI::App& app) {
-  auto* command = app.add_subcommand("node", "Run one node; every machine gets the same options except --index");
+  auto* command = app.add_subcommand(
+      "node", "Run one node; every machine gets the same options except --index and --failure-domain");
   const auto options = std::make_shared<RunOptions>();
   const auto node = std::make_shared<NodeOptions>();
   add_node_options(*command, *node);
@@ -194,6 +196,8 @@ void add_node_command(CLI::App& app) {
           "Seconds for which a node waits while the machines of a majority run no agent [default: 3600 after a "
           "pause, a cut or a crash, and otherwise no limit]")
       ->check(create_seconds_validator(0));
+  command->add_option("--failure-domain", node->failure_domain,
+                      "This node's rack or zone [default: domain=NAME in the host file, or Slurm's leaf switch]");
   add_run_options(*command, *options);
   command->callback([=] { run_node(*options, *node); });
 }
@@ -273,6 +277,8 @@ int run_command_line(int argument_count, char** arguments) {
   // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
   if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
   if (argument_count > 1 && std::string_view(arguments[1]) == "remote-agent") run_remote_agent();
+  if (argument_count == 2 && std::string_view(arguments[1]) == cluster::end_notifier_command)
+    return cluster::run_end_notifier();
   if (argument_count == 4 && std::string_view(arguments[1]) == "collect-agent")
     return run_collect_agent(arguments[2], arguments[3]);
   CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");

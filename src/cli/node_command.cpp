@@ -101,6 +101,8 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
       options, nodes, id,
       count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host), !node_options.index));
   config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
+  config.agent.failure_domain =
+      node_options.failure_domain.empty() ? layout.failure_domain : node_options.failure_domain;
   config.agent.listen_host = node_options.interface.empty() ? get_listen_host(nodes[id].host) : nodes[id].host;
 
   const std::vector<Descriptor> locks = lock_when_writable(options, id);

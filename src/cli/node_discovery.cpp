@@ -161,8 +161,10 @@ NodeLayout resolve_layout(NodeLayout layout, const NodeOptions& options) {
 NodeLayout discover_nodes(const NodeOptions& options) {
   if (!options.hosts.empty() || !options.host_file.empty()) {
     const auto entries = options.host_file.empty() ? options.hosts : read_host_file(options.host_file);
-    return resolve_layout({get_index(options), parse_hosts(entries, options.port.value_or(default_port)), "", {}},
-                          options);
+    NodeLayout layout{get_index(options), parse_hosts(entries, options.port.value_or(default_port)), "", {}};
+    if (!options.host_file.empty() && layout.index < layout.nodes.size())
+      layout.failure_domain = read_failure_domains(options.host_file)[layout.nodes[layout.index].host];
+    return resolve_layout(std::move(layout), options);
   }
   if (options.index) throw UsageError("--index requires --hosts or --hostfile");
   if (!get_variable("PMIX_NAMESPACE").empty()) return exchange_through_pmix(options);

@@ -13,6 +13,7 @@ struct NodeLayout {
   std::vector<Address> nodes;
   std::string secret;  ///< Empty unless the nodes have exchanged one.
   std::vector<Descriptor> port_reservations;
+  std::string failure_domain{};  ///< This node's, from the host file.
 };
 
 /// Takes what `options` leaves open from PMIx, or else from the environment. Throws if neither has it.

@@ -159,6 +159,7 @@ class RemoteLauncher {
     config.agent.secret = secret_;
     config.agent.listen_host = plan_.request.interface.empty() ? get_listen_host(host) : host;
     config.agent.extra_directories = connection.reply->extra_directories;
+    config.agent.failure_domain = plan_.failure_domains[plan_.nodes[id].host];
     config.agent.has_launcher = true;
     config.agent.command_id = plan_.options.command_id;
     config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);

@@ -18,6 +18,7 @@ struct RemotePlan {
   std::map<std::string, std::string> host_addresses{};  ///< For hosts whose name only `wrap_command` knows.
   /// Called once every host has accepted the run, and before any agent starts. It may change `options`.
   std::function<void(const JobProgress& job_progress, RunOptions& options)> prepare_start{};
+  std::map<std::string, std::string> failure_domains{};  ///< By the hosts of `nodes`.
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and

@@ -135,6 +135,7 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
   if (!launch_options.host_file.empty()) {
     hosts = read_host_file(launch_options.host_file);
     if (hosts.empty()) throw std::invalid_argument("--hostfile " + launch_options.host_file + " lists no host");
+    plan.failure_domains = read_failure_domains(launch_options.host_file);
     plan.wrap_command = std::bind_front(wrap_in_ssh, launch_options.ssh_config_file);
     plan.request.environment = list_exported_variables();
   } else if (!launch_options.is_local) {

@@ -154,6 +154,11 @@ void RunRecorder::write_status() {
                 {"workers", status_.active_nodes},
                 {"pids", status_.pids},
                 {"spares", status_.spares}};
+  if (const auto& losses = status_.survivable_losses) {
+    document["survivable_losses"] = {{"machine_count", losses->machine_count},
+                                     {"adjacent_machine_count", losses->adjacent_machine_count},
+                                     {"failure_domains", losses->failure_domains}};
+  }
   if (!status_.active_nodes.empty()) previous_hosts_.clear();
   if (!previous_hosts_.empty()) document["previous_hosts"] = previous_hosts_;
   replace_file(status_directory_ / "status.json", format_json(document));

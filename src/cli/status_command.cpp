@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -40,6 +41,7 @@ Json read_status(const Path& directory) {
   if (!has_ended && !is_active) state = "interrupted";
   Json status{{"state", state}};
   for (const char* key : {"message", "epoch", "last_acknowledged_position", "etcd_nodes"}) status[key] = file.at(key);
+  status["survivable_losses"] = state == "running" ? file.value("survivable_losses", Json()) : Json();
   status["nodes"] = list_nodes(file, state, is_active);
   return status;
 }
@@ -80,7 +82,20 @@ Json recover_status(const Path& run_directory) {
           {"epoch", state.last_epoch},
           {"last_acknowledged_position", decode_commit_record(state.record).value_or(CommitRecord{}).id.task_count},
           {"etcd_nodes", Json::array()},
+          {"survivable_losses", nullptr},
           {"nodes", Json::array()}};
+}
+
+std::string describe_losses(const Json& losses) {
+  const std::size_t machine_count = losses.at("machine_count");
+  const std::size_t adjacent_count = losses.at("adjacent_machine_count");
+  const std::vector<std::string> domains = losses.at("failure_domains");
+  std::vector<std::string> parts;
+  if (machine_count != 0) parts.push_back(fmt::format("any {} machine{}", machine_count, machine_count > 1 ? "s" : ""));
+  if (adjacent_count > machine_count) parts.push_back(fmt::format("{} adjacent machines", adjacent_count));
+  if (!domains.empty()) parts.push_back(fmt::format("one of the failure domains {}", fmt::join(domains, ", ")));
+  if (parts.empty()) return "may not survive the loss of a machine";
+  return fmt::format("would survive the loss of {}", fmt::join(parts, ", or "));
 }
 
 std::string format_cell(const Json& value) {
@@ -106,6 +121,8 @@ int print_status(const std::string& run_directory, bool is_json) {
   fmt::print("{}, epoch {}, {}\n", format_cell(status.at("state")), format_cell(status.at("epoch")),
              position == 0 ? "no checkpoint" : fmt::format("last checkpoint at task {}", position));
   if (const std::string message = status.at("message"); !message.empty()) fmt::print("{}\n", message);
+  if (const Json& losses = status.at("survivable_losses"); !losses.is_null())
+    fmt::print("{}\n", describe_losses(losses));
   constexpr const char* row_format = "{:>5}  {:>5}  {:<11}  {:>8}  {}\n";
   fmt::print(row_format, "node", "rank", "state", "pid", "host");
   for (const Json& node : status.at("nodes")) {

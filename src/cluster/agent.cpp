@@ -83,10 +83,13 @@ class Agent {
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) return shutdown->handle_message(peer, message);
     if (has_command_ended(message)) {
       // An Outcome would end the agents of the user's next command too.
-      exit_message_ = "stopped, because the run has ended while this node could not reach the others";
+      exit_message_ = std::holds_alternative<CommandEnd>(message)
+                          ? missed_outcome_message
+                          : "stopped, because the run has ended while this node could not reach the others";
       is_done_ = true;
       return;
     }
+    if (std::holds_alternative<CommandEnd>(message)) return;
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
@@ -109,7 +112,10 @@ class Agent {
     if (const auto* response = std::get_if<ProbeResponse>(&message); response != nullptr && response->is_current)
       history = &response->state.history;
     if (history != nullptr && node_.is_current && history->command_change_epoch > node_.state.last_epoch) return true;
-    const CommandEnd* end = nullptr;
+    const CommandEnd* end = std::get_if<CommandEnd>(&message);
+    // Without these options, an agent that has restarted with a checkpoint cannot begin a new command.
+    if (end != nullptr && !node_.is_current && !config_.is_resume && !config_.is_overwrite && node_.state.checkpoint)
+      return has_command(node_.state.history.commands, end->command_id) && end->epoch >= node_.state.last_epoch;
     if (const auto* join = std::get_if<Join>(&message)) end = &join->command_end;
     if (const auto* probe = std::get_if<Probe>(&message)) end = &probe->command_end;
     if (const auto* response = std::get_if<ProbeResponse>(&message)) end = &response->state.command_end;
@@ -158,7 +164,7 @@ class Agent {
   void handle_lost_peer(const Peers::Delivery& loss) {
     if (Membership* membership = find_membership()) membership->member.handle_lost_peer(loss.peer);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss.peer, loss.is_refused);
-    if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer);
+    if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer, loss.is_refused);
   }
 
   /// Ticks follow the parent's. All nodes are then interrupted at once, rather than each delaying a different step.
@@ -217,7 +223,7 @@ class Agent {
   /// Returns why the command line of this agent does not fit the epoch of `start`.
   [[nodiscard]] std::optional<std::string> find_command_conflict(const EpochStart& start) const {
     const NodeId coordinator = start.active_nodes[0].node;
-    if (start.state.history.has_other_arguments(config_.shared_argument_hash)) {
+    if (start.state.history.has_other_arguments(config_.id, config_.shared_argument_hash)) {
       return fmt::format(
           "{} is running this program with other arguments; pass the same ones, or end all agents of that command "
           "before --resume",

@@ -18,6 +18,9 @@ inline constexpr std::uint16_t ports_per_node = 5;
 
 inline constexpr std::size_t max_small_run_node_count = 64;
 
+/// Machines that have rebooted refuse connections too, so this is far longer than a reboot.
+inline constexpr Duration default_rejoin_timeout = std::chrono::hours(1);
+
 inline Duration get_default_failure_timeout(std::size_t node_count) {
   return std::chrono::seconds(node_count <= max_small_run_node_count ? 4 : 10);
 }
@@ -35,6 +38,7 @@ struct AgentConfig {
   NodeId id = 0;
   std::vector<Address> nodes;  ///< The first port of every node, spares included. Equal on all nodes.
   std::string listen_host;
+  std::string failure_domain;  ///< Of this node, or empty. The others learn it from RunHistory::failure_domains.
   std::uint32_t target_active_count = 1;  ///< The number of nodes that run the program, if that many are available.
   std::string secret;
   std::string directory;

@@ -76,7 +76,8 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
                                  {state_.epoch, member_.get_start().claim_token},
                                  "",
                                  {state_.spares.rbegin(), state_.spares.rend()},
-                                 progress.failed_metadata_store_members};
+                                 progress.failed_metadata_store_members,
+                                 state_.history.failure_domains};
   if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
     goal.record = encode(*checkpoint);
   // Spares host etcd first, beginning with the last to get a rank, and then the leaves of the tree.
@@ -126,8 +127,8 @@ bool CheckpointCommitter::has_required_copies() const {
     members.push_back({id});
     if (child.subtree.progress.saved_sequence == state_.sequence) holders.push_back({id});
   }
-  return storage::measure_spread(node_.list_storage_peers(holders)) ==
-         storage::measure_spread(node_.list_storage_peers(members));
+  return storage::measure_spread(node_.list_storage_peers(holders, state_.history)) ==
+         storage::measure_spread(node_.list_storage_peers(members, state_.history));
 }
 
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {

@@ -18,15 +18,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_positio
                                                 repeated_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of earlier releases lack some members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id, acknowledged_task_count, recoveries,
-    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, last_cut, first_epoch,
-    is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status, peak_rss_bytes,
-    has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
-    parent_branch_line_count, superseding_epoch, has_late_nodes, has_runtime, command_change_epoch, resume_name,
-    abandoned_resume_name, shared_argument_hash, argument_hash, checkpoint_argument_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
+                                                acknowledged_task_count, recoveries, crash_count, kill_count,
+                                                link_failure_count, full_disk_count, excluded_nodes, last_cut,
+                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
+                                                end_epoch, end_exit_status, peak_rss_bytes, has_followers,
+                                                are_outputs_synchronous, are_launches_synchronous, has_single_worker,
+                                                output_branch, parent_branch_line_count, superseding_epoch, sharing,
+                                                node_argument_hashes, failure_domains, has_runtime,
+                                                command_change_epoch, resume_name, abandoned_resume_name,
+                                                shared_argument_hash, argument_hash, checkpoint_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,
                                                 command_end, command_hash, are_outputs_local)
@@ -36,19 +40,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch, reporter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id,
                                    rank_zero_id, is_mismatch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end, shared_argument_hash,
+                                   failure_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
                                    is_metadata_store_member_running, failure, silent_neighbours, shared_options,
                                    run_time, is_overwrite, is_relocated, command_id, resume_name, may_have_survivors,
-                                   state_scope, shared_argument_hash, coordinator_epoch)
+                                   state_scope, shared_argument_hash, coordinator_epoch, failure_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options, shared_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
-                                   metadata_store, failure, last_lines)
+                                   metadata_store, failure, last_lines, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
@@ -61,7 +66,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_count, failed_metadata_store_members, storage_status, storage_progress,
-                                   is_all_standing_by, standby_state, is_shared_state_visible)
+                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -74,8 +79,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines, branch, run_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_machine_count, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
-                                   spares, metadata_store_nodes)
+                                   spares, metadata_store_nodes, survivable_losses)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, listen_host, target_active_count, secret,
                                    directory, shared_directory, output_location, extra_directories, is_local,
@@ -84,7 +90,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, liste
                                    failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
                                    has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,
                                    is_failure_timeout_adaptive, standby_mode, core_percent, task_thread_count,
-                                   should_wait_for_debugger, standard_output_path, resumed_run_id)
+                                   should_wait_for_debugger, standard_output_path, resumed_run_id, rejoin_timeout,
+                                   failure_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 
@@ -115,6 +122,8 @@ template std::string encode_line(const Event&);
 template Event decode_line(std::string_view);
 template std::string encode_line(const ProcessConfig&);
 template ProcessConfig decode_line(std::string_view);
+template std::string encode_line(const EndNotice&);
+template EndNotice decode_line(std::string_view);
 template std::string encode_line(const AgentMessage&);
 template ProgramMessage decode_line(std::string_view);
 

@@ -244,6 +244,11 @@ void Coordinator::process_events() {
   if (auto state = committer_.find_acknowledged_state(progress)) acknowledge_checkpoint(*std::move(state));
   admission_.admit_spares(progress);
   if (progress.has_runtime) announce_runtime();
+  if (progress.sharing > state_.history.sharing) {
+    EpochState state = state_;
+    state.history.sharing = progress.sharing;
+    member_.apply_state(std::move(state));
+  }
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
   if (progress.is_all_running) {
     is_recovering_ = false;

@@ -2,6 +2,7 @@
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/failure_domains.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
 
@@ -36,6 +37,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.has_early_exit |= other.has_early_exit;
   progress.has_stopped |= other.has_stopped;
   progress.needs_abort |= other.needs_abort;
+  progress.sharing = std::max(progress.sharing, other.sharing);
   progress.terminating_count += other.terminating_count;
   std::ranges::copy(other.failed_metadata_store_members, std::back_inserter(progress.failed_metadata_store_members));
   if (progress.storage_status.empty() || (storage::is_missing_copy_message(other.storage_status) &&
@@ -83,7 +85,8 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
     if (node.failure_time) node.failure_interval = node.get_time() - *node.failure_time;
     node.failure_time = node.get_time();
   }
-  is_line_count_holder_ = !rank || is_line_count_holder(node.list_storage_peers(start_.active_nodes), *rank);
+  is_line_count_holder_ =
+      !rank || is_line_count_holder(node.list_storage_peers(start_.active_nodes, state_.history), *rank);
   update_storage_membership();
   save_state();
   node.apply_metadata_store_config(state_.metadata_store);
@@ -119,11 +122,13 @@ void EpochMember::save_state() {
   state_version_ = node_.save_state();
 }
 
-void EpochMember::update_storage_membership() {
+std::vector<StoragePeer> EpochMember::list_live_nodes() const {
   std::vector<Member> members = start_.active_nodes;
   members.insert(members.end(), state_.spares.begin(), state_.spares.end());
-  node_.storage_server->set_membership(state_.epoch, node_.list_storage_peers(members));
+  return node_.list_storage_peers(members, state_.history);
 }
+
+void EpochMember::update_storage_membership() { node_.storage_server->set_membership(state_.epoch, list_live_nodes()); }
 
 void EpochMember::probe_former_neighbours() {
   // Active nodes answer a Join with a Redirect, except for the coordinator, which has admitted this node.
@@ -153,7 +158,13 @@ void EpochMember::apply_state(EpochState state) {
   node_.peers.send(get_child_ids(), state);
   const EpochState previous = std::exchange(state_, std::move(state));
   node_.state.history = state_.history;
-  if (state_.spares != previous.spares) update_storage_membership();
+  if (state_.spares != previous.spares) {
+    update_storage_membership();
+    // The next checkpoint may be in progress.
+    if (!storage::ReplicaPlacement(node_.list_storage_peers(start_.active_nodes, state_.history), 0)
+             .are_members_sufficient())
+      placed_sequence_ = state_.sequence + 2;
+  }
   const bool is_verified = node_.fallback_state && (state_.is_restored || state_.is_acknowledged);
   if (is_verified) node_.fallback_state.reset();
   if (state_.sequence != previous.sequence || is_verified || state_.history.has_runtime != previous.history.has_runtime)
@@ -247,8 +258,9 @@ void EpochMember::send_start(NodeId spare) {
           start_.claim_token, start_.active_nodes, printed_line_count_, state_, {}, list_shared_options(node_.config)});
 }
 
-void EpochMember::add_spares(const std::vector<Member>& spares) {
+void EpochMember::add_spares(const std::vector<Member>& spares, RunHistory history) {
   EpochState state = state_;
+  state.history = std::move(history);
   state.spares.insert(state.spares.end(), spares.begin(), spares.end());
   apply_state(std::move(state));
   for (const Member& spare : spares) {
@@ -429,6 +441,10 @@ RunStatus EpochMember::create_status() const {
   status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
   status.spares = get_node_ids(state_.spares);
+  const std::uint64_t acknowledged_sequence = state_.sequence - (state_.is_acknowledged ? 0 : 1);
+  if (status.state == "running" && status.last_acknowledged_position != 0 &&
+      (acknowledged_sequence >= placed_sequence_ || !node_.config.shared_directory.empty()))
+    status.survivable_losses = find_survivable_losses(node_.config, list_live_nodes());
   for (const MetadataStoreMember& member : state_.metadata_store.members) {
     if (member.is_voter) status.metadata_store_nodes.push_back(member.node);
   }

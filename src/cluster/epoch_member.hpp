@@ -78,7 +78,8 @@ class EpochMember {
   void set_root_observer(RootObserver& observer) { root_observer_ = &observer; }
   ProgramMonitor& get_program() { return program_.value(); }
   void send_start(NodeId spare);
-  void add_spares(const std::vector<Member>& spares);
+  /// `history` replaces that of the epoch.
+  void add_spares(const std::vector<Member>& spares, RunHistory history);
   /// Does nothing unless `node` is a spare.
   void remove_spare(NodeId node);
   /// Whether the active nodes and the spares whose `counter` has reached `minimum` are a quorum.
@@ -102,6 +103,8 @@ class EpochMember {
   void probe_former_neighbours();
   [[nodiscard]] StandbyState get_standby_state() const;
   void update_standbys(const CommitRecord& record);
+  /// The active nodes, and then the spares.
+  [[nodiscard]] std::vector<StoragePeer> list_live_nodes() const;
   void update_storage_membership();
   void report_to_parent(bool is_forced);
 
@@ -128,6 +131,9 @@ class EpochMember {
   std::uint64_t acknowledged_position_ = 0;
   /// See Heartbeat.
   bool has_checkpoints_ = node_.config.is_checkpoint_interval_adaptive || node_.config.checkpoint_interval.count() != 0;
+  /// The first EpochState::sequence whose copies were all placed with the present spares. That of 1 is an earlier
+  /// epoch's.
+  std::uint64_t placed_sequence_ = 2;
   bool is_end_relayed_ = false;
   bool is_line_count_holder_ = false;
   std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.

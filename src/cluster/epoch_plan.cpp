@@ -8,6 +8,7 @@
 #include <span>
 
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/failure_domains.hpp"
 #include "cluster/shared_options.hpp"
 #include "cluster/state_file.hpp"
 
@@ -203,6 +204,11 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
       unassigned.push_back(member);
     }
   }
+  std::vector<Member> remaining_nodes;
+  for (const auto& rank : ranks) {
+    if (rank) remaining_nodes.push_back(*rank);
+  }
+  if (!remaining_nodes.empty()) order_by_domain_load(start.state.history.failure_domains, remaining_nodes, unassigned);
   // With the hosts in another order, another node has the disk of the former rank 0. Once the program has ended,
   // the outputs there have no copies.
   const auto successor = std::ranges::find_if(unassigned, [&](const Member& member) {
@@ -319,6 +325,12 @@ std::optional<std::string> choose_shared_arguments(const ProbeResponses& promise
       "node {} has the program arguments of the previous command, but node {} has others; start all nodes with the "
       "same arguments",
       unchanged_node, nodes_by_hash.begin()->second);
+}
+
+bool has_changed_arguments(const RunHistory& history, const ProbeResponses& promises) {
+  return std::ranges::any_of(promises, [&](const auto& entry) {
+    return history.has_other_arguments(entry.first, entry.second.shared_argument_hash);
+  });
 }
 
 /// Whether `state` counts the printed lines of another command or branch than `history`, or of a completed run. Its
@@ -444,6 +456,13 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
                                  run.latest->state.checkpoint && !run.latest->is_relocated);
 }
 
+void record_member(const AgentConfig& config, NodeId node, std::uint64_t argument_hash,
+                   const std::string& failure_domain, RunHistory& history) {
+  if (!config.has_launcher && !history.shared_argument_hash) history.node_argument_hashes.emplace(node, argument_hash);
+  history.failure_domains.erase(node);
+  if (!failure_domain.empty()) history.failure_domains[node] = failure_domain;
+}
+
 StateSummary summarize_response(const ProbeResponse& response) {
   const NodeState& state = response.state;
   return {state.checkpoint,
@@ -460,6 +479,7 @@ void merge_summaries(StateSummary& total, const StateSummary& part) {
   total.acknowledged_task_count = std::max(total.acknowledged_task_count, part.acknowledged_task_count);
   total.printed_line_count = std::max(total.printed_line_count, part.printed_line_count);
   if (part.last_lines.get_end_index() > total.last_lines.get_end_index()) total.last_lines = part.last_lines;
+  total.failure_domains.insert(part.failure_domains.begin(), part.failure_domains.end());
   total.task_position = std::max(total.task_position, part.task_position);
   if (is_newer_metadata_store(part.metadata_store, total.metadata_store)) total.metadata_store = part.metadata_store;
   if (part.failure && (!total.failure || part.failure->kind > total.failure->kind)) total.failure = part.failure;
@@ -502,6 +522,7 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   if (!is_in_progress && !config.has_launcher && !quorum.is_command_continued)
     history.command_change_epoch = state.epoch;
   history.node_count = config.nodes.size();
+  history.failure_domains.insert(quorum.summary.failure_domains.begin(), quorum.summary.failure_domains.end());
   // Otherwise an absent node may hold an acknowledged record, and the files of this one may have been deleted.
   if (!state.checkpoint || (!quorum.rollback_warning && state.checkpoint->get_record().epoch >= history.first_epoch))
     history.superseding_epoch = state.epoch;
@@ -534,11 +555,8 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
     quorum.has_current_node = quorum.is_restart = false;
     quorum.summary.failure.reset();
   }
-  const auto has_other_arguments = [](const RunHistory& history, const ProbeResponse& promise) {
-    return history.has_other_arguments(promise.shared_argument_hash);
-  };
   // An agent of the previous command may have announced a run in progress, and have ended since.
-  if (has_any(promises, std::bind_front(has_other_arguments, quorum.history))) quorum.is_restart = false;
+  if (has_changed_arguments(quorum.history, promises)) quorum.is_restart = quorum.is_command_continued = false;
   EpochProposal usable_proposal = proposal;
   if (is_stored_checkpoint_lost(config, proposal, promises)) usable_proposal.stored_checkpoint.reset();
   EpochPlan plan = plan_epoch_state(command_config, usable_proposal, quorum);
@@ -551,14 +569,17 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
       return create_failure_outcome(0, *std::move(message));
   }
   ProbeResponses members = promises;
-  std::erase_if(members, [&](const auto& entry) { return has_other_arguments(history, entry.second); });
+  std::erase_if(members, [&](const auto& entry) {
+    return history.has_other_arguments(entry.first, entry.second.shared_argument_hash);
+  });
+  for (const auto& [node, promise] : members)
+    record_member(config, node, promise.shared_argument_hash, promise.failure_domain, history);
   if (members.empty()) return create_failure_outcome(0, "no node has the program arguments of the command in progress");
   assign_roles(config, members, quorum.last_epoch, *start);
   // As spares, the other agents receive the EpochStart, which makes them exit.
   for (const auto& [node, promise] : promises) {
     if (!members.contains(node)) start->state.spares.push_back({node, promise.incarnation});
   }
-  if (is_new_command) history.has_late_nodes = members.size() < config.nodes.size();
   return plan;
 }
 

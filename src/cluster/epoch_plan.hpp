@@ -24,6 +24,10 @@ struct EpochProposal {
   std::vector<std::string> overwritten_run_ids{};  ///< Set for a new run.
 };
 
+/// Adds what the agent of `node` has reported of itself to the `history` of an epoch that it enters.
+void record_member(const AgentConfig& config, NodeId node, std::uint64_t argument_hash,
+                   const std::string& failure_domain, RunHistory& history);
+
 StateSummary summarize_response(const ProbeResponse& response);
 void merge_summaries(StateSummary& total, const StateSummary& part);
 

@@ -15,8 +15,6 @@ namespace {
 
 /// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
 constexpr NodeId independent_candidate_count = 5;
-/// Machines that have rebooted refuse connections too, so this is far longer than a reboot.
-constexpr Duration default_rejoin_timeout = std::chrono::hours(1);
 /// A new agent waits so long for the other nodes of its command, although its run has ended.
 constexpr Duration ended_run_timeout = std::chrono::seconds(10);
 
@@ -113,7 +111,7 @@ ProbeResponse EpochSearch::create_response() const {
           node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended(),
           // The other nodes of this machine may have saved states since this agent has started.
           node_.is_current && node_.state_scope == StateScope::machine ? StateScope::node : node_.state_scope,
-          config_.shared_argument_hash, node_.coordinator_epoch};
+          config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -155,7 +153,8 @@ void EpochSearch::send_join() {
   if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
     return;
   const Duration search_time = node_.get_time() - start_time_;
-  const Join join{node_.incarnation, node_.state.promised_epoch, node_.is_run_in_progress(), node_.state.command_end};
+  const Join join{node_.incarnation,       node_.state.promised_epoch,   node_.is_run_in_progress(),
+                  node_.state.command_end, config_.shared_argument_hash, config_.failure_domain};
   if (first_parent_ && !join.is_in_progress && search_time < config_.failure_timeout * 3 / 4)
     return node_.peers.send(*first_parent_, join);
   std::set<NodeId> targets{coordinator_id_};

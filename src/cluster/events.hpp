@@ -24,6 +24,12 @@ struct Progress {
   bool is_fast_forwarding = false;
   RunReport report;
 };
+/// What the run could lose at once, with the disks, and go on from its last checkpoint.
+struct SurvivableLosses {
+  std::size_t machine_count = 0;             ///< Any so many machines.
+  std::size_t adjacent_machine_count = 0;    ///< In the host list.
+  std::vector<std::string> failure_domains;  ///< Any one of them.
+};
 struct RunStatus {
   std::uint64_t epoch = 0;
   std::string state;  ///< starting, running, recovering, finished, stopped or failed.
@@ -32,7 +38,8 @@ struct RunStatus {
   std::vector<NodeId> active_nodes;  ///< By rank.
   std::vector<int> pids;             ///< By rank; 0 if unknown.
   std::vector<NodeId> spares;
-  std::vector<NodeId> metadata_store_nodes;  ///< The hosts of etcd's voting members.
+  std::vector<NodeId> metadata_store_nodes;           ///< The hosts of etcd's voting members.
+  std::optional<SurvivableLosses> survivable_losses;  ///< Empty until a checkpoint has been saved on the present nodes.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -66,6 +66,9 @@ struct RunReport {
   MigrationTotals migrations{};  ///< Only rank 0 contributes them.
 };
 
+/// The labels of the nodes that have one.
+using FailureDomains = std::map<NodeId, std::string>;
+
 /// What one epoch passes on to the next, besides the checkpoint.
 struct RunHistory : RunIdentity {
   RunCommands commands;
@@ -106,16 +109,21 @@ struct RunHistory : RunIdentity {
   std::string resume_name;  ///< The `--resume-from` of the command that started `first_epoch`.
   /// That of an earlier command, if it has ended before it restored its checkpoint, and no command has committed since.
   std::string abandoned_resume_name;
-  bool has_late_nodes = false;  ///< Some node was absent from `first_epoch`.
-  bool has_runtime = false;     ///< Some program has created its Runtime before the first checkpoint.
+  Sharing sharing = Sharing::unknown;  ///< Of the output directories, since `first_epoch`.
+  bool has_runtime = false;            ///< Some program has created its Runtime before the first checkpoint.
   /// Set if it was equal on all `reprise node` agents of `first_epoch`. An agent with another one is then refused.
   std::optional<std::uint64_t> shared_argument_hash{};
   /// The AgentConfig::argument_hash of the latest command, unless that has matched no checkpoint.
   std::optional<std::uint64_t> argument_hash{};
   std::optional<std::uint64_t> checkpoint_argument_hash{};  ///< That of the last earlier command with a commit.
 
-  [[nodiscard]] bool has_other_arguments(std::uint64_t hash) const {
-    return shared_argument_hash.value_or(hash) != hash;
+  /// Without a `shared_argument_hash`: that of each `reprise node` agent that has taken part since `first_epoch`.
+  std::map<NodeId, std::uint64_t> node_argument_hashes{};
+  FailureDomains failure_domains{};
+
+  [[nodiscard]] bool has_other_arguments(NodeId node, std::uint64_t hash) const {
+    const auto entry = node_argument_hashes.find(node);
+    return (entry != node_argument_hashes.end() ? entry->second : shared_argument_hash.value_or(hash)) != hash;
   }
 };
 
@@ -128,6 +136,12 @@ inline std::string get_metadata_id(const std::string& run_id, const std::string&
 struct CommandEnd {
   std::string command_id;
   std::uint64_t epoch = 0;
+};
+
+/// See notify_silent_nodes().
+struct EndNotice {
+  CommandEnd end;
+  std::vector<NodeId> nodes;
 };
 
 /// An agent's durable state.
@@ -222,6 +236,8 @@ struct Outcome {
   /// The program has succeeded, but other nodes may be repeating its work, and need the run's files. It is not sent.
   bool is_unconfirmed = false;
   bool is_mismatch = false;  ///< The program matches none of the checkpoints that the command may choose.
+  /// Set on the announcer if some machines have not answered. It is not sent.
+  std::optional<EndNotice> end_notice{};
 };
 
 // Election
@@ -232,6 +248,8 @@ struct Join {
   std::uint64_t promised_epoch = 0;
   bool is_in_progress = false;  ///< If not, an agent that knows better answers with RunInProgress.
   CommandEnd command_end{};
+  std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
+  std::string failure_domain{};            ///< The same.
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
 struct RunInProgress {
@@ -273,6 +291,7 @@ struct ProbeResponse {
   StateScope state_scope = StateScope::machine;
   std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
   std::uint64_t coordinator_epoch = 0;     ///< See find_coordinator_epoch().
+  std::string failure_domain{};            ///< See AgentConfig.
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -308,6 +327,7 @@ struct StateSummary {
   MetadataStoreConfig metadata_store;
   std::optional<Failure> failure;  ///< The most specific account.
   LineHashes last_lines{};
+  FailureDomains failure_domains{};  ///< Filled only for the first epoch of a Succession.
 };
 struct SubtreePromise {
   std::uint64_t epoch = 0;
@@ -387,6 +407,7 @@ struct SubtreeProgress {
   std::string storage_progress;
   /// Of a spare: whether it finds the coordinator's state in the shared directory. Empty until it has looked.
   std::optional<bool> is_shared_state_visible;
+  Sharing sharing = Sharing::unknown;  ///< The highest of any program.
   bool operator==(const SubtreeProgress&) const = default;
 };
 /// Sent up the tree as the heartbeat of a child.
@@ -426,6 +447,6 @@ struct OutcomeRelease {
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
                              SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
-                             SubtreePromise, OutcomeRelease, FileNotes>;
+                             SubtreePromise, OutcomeRelease, FileNotes, CommandEnd>;
 
 }  // namespace reprise::cluster

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "checkpoint/replica_placement.hpp"
+#include "cluster/failure_domains.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -229,6 +230,7 @@ bool MetadataStoreDriver::repair_membership(const Goal& goal, MetadataStoreConfi
 
 Member MetadataStoreDriver::choose_host(const Goal& goal, const MetadataStoreConfig& metadata_store) const {
   std::vector<StoragePeer> peers = config_.list_storage_peers();
+  set_failure_domains(goal.failure_domains, peers);
   std::vector<StoragePeer> members;
   for (const MetadataStoreMember& member : metadata_store.members) members.push_back(peers.at(member.node));
   return std::ranges::min(goal.hosts, {}, [&](const Member& host) {

@@ -19,6 +19,7 @@ class MetadataStoreDriver {
     /// The agents that may host a member, in order of preference. If empty, the membership is left as it is.
     std::vector<Member> hosts;
     std::vector<std::string> failed_members;
+    FailureDomains failure_domains{};
     bool operator==(const Goal&) const = default;
   };
   struct Result {

@@ -1,7 +1,6 @@
 #include "cluster/node.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,17 +9,11 @@
 #include "checkpoint/release_marker.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/failure_domains.hpp"
 #include "cluster/other_runs.hpp"
 
 namespace reprise::cluster {
 namespace {
-
-/// Agents with different node lists or roles cannot connect, because their quorums would not intersect.
-Credentials create_credentials(const AgentConfig& config) {
-  std::string layout = std::to_string(config.target_active_count);
-  for (const Address& address : config.nodes) layout += ' ' + format_address(address);
-  return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id};
-}
 
 Path get_pack_directory(const AgentConfig& config) {
   return Path(config.shared_directory.empty() ? config.directory : config.shared_directory) /
@@ -105,10 +98,11 @@ std::string Node::describe(NodeId node) const {
   return config.is_local ? fmt::format("node {}", node) : fmt::format("node {} ({})", node, config.nodes[node].host);
 }
 
-std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& members) const {
+std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& members, const RunHistory& history) const {
   std::vector<StoragePeer> member_peers;
   member_peers.reserve(members.size());
   for (const Member& member : members) member_peers.push_back(storage_peers_.at(member.node));
+  set_failure_domains(history.failure_domains, member_peers);
   return member_peers;
 }
 

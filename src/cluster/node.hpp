@@ -32,7 +32,8 @@ class Node {
   [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
-  [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members) const;
+  [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members,
+                                                            const RunHistory& history) const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);

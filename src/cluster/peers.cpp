@@ -1,10 +1,19 @@
 #include "cluster/peers.hpp"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "cluster/codec.hpp"
 
 namespace reprise::cluster {
+
+Credentials create_credentials(const AgentConfig& config) {
+  std::string layout = std::to_string(config.target_active_count);
+  for (const Address& address : config.nodes) layout += ' ' + format_address(address);
+  return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id};
+}
 
 Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
     : config_(config),
@@ -49,6 +58,9 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
   const auto outgoing = outgoing_.find(event.connection);
   const bool is_incoming = outgoing == outgoing_.end();
   const NodeId peer = is_incoming ? event.peer_index : outgoing->second;
+  // From notify_silent_nodes(), whose connections must not replace those of an agent on its node.
+  if (peer == any_node && event.kind == ConnectionEvent::Kind::frame)
+    return Delivery{config_.id, decode<Message>(event.data)};
   if (peer >= config_.nodes.size() || event.kind == ConnectionEvent::Kind::drained) return std::nullopt;
   const auto link = links_.find(peer);
   const bool is_link = link != links_.end() && link->second.connection == event.connection;

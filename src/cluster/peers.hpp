@@ -9,6 +9,9 @@
 
 namespace reprise::cluster {
 
+/// Agents with different node lists or roles cannot connect, because their quorums would not intersect.
+Credentials create_credentials(const AgentConfig& config);
+
 /// Messages between agents, over connections that open on demand. Messages to one peer arrive in order, and are lost
 /// only together with their connection.
 class Peers {

@@ -7,6 +7,9 @@
 
 namespace reprise::cluster {
 
+/// In the directory of a `reprise node` that the user has interrupted, or that has seen the end of its run.
+inline constexpr const char* exit_marker_name = "clean-exit";
+
 /// Paths of PEM files.
 struct TlsFiles {
   std::string authority;

@@ -22,12 +22,11 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.run_id = node.credentials.run_id;
   config.epoch = state.epoch;
   config.listen_address = agent.get_listen_address(Service::transport);
-  config.storage_peers = node.list_storage_peers(rank ? active_nodes : std::vector{Member{agent.id}});
+  config.storage_peers = node.list_storage_peers(rank ? active_nodes : std::vector{Member{agent.id}}, state.history);
   for (const StoragePeer& peer : config.storage_peers)
     config.addresses.push_back(agent.get_address(peer.id, Service::transport));
   config.agent_count = agent.nodes.size();
-  config.may_have_unseen_nodes =
-      state.history.has_late_nodes && active_nodes.size() + state.spares.size() < agent.nodes.size();
+  config.is_sharing_verified = state.history.sharing == Sharing::verified;
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();
   config.staging_directory = Path(agent.directory) / "staging";

@@ -142,6 +142,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
             : std::pair(Failure::Kind::output_conflict, "launches wait for their output files");
     failure_ =
         Failure{epoch_, kind, node_.config.id, fmt::format("{}, so {} from now on", conflict->message, consequence)};
+  } else if (const auto* result = std::get_if<SharingReport>(&message)) {
+    sharing_ = std::max(sharing_, result->sharing);
   } else if (const auto* disk = std::get_if<FullDisk>(&message)) {
     failure_ = Failure{epoch_, Failure::Kind::disk_full, node_.config.id,
                        fmt::format("the disk of {} is full: {}", node_.describe(node_.config.id), disk->message)};
@@ -290,6 +292,7 @@ void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
   progress.has_early_exit = error_ && !report_.is_final;
   progress.needs_abort = needs_abort();
   progress.has_stopped = is_stopped_;
+  progress.sharing = sharing_;
   progress.is_all_standing_by = standby_position_.has_value();
   progress.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
   for (const auto& [activity, text] : storage_progress_) {

@@ -71,6 +71,7 @@ class ProgramMonitor {
   Duration report_time_{0};
   std::optional<ProgramExit> exit_;
   std::optional<OwnExit> own_exit_;
+  Sharing sharing_ = Sharing::unknown;
   bool has_runtime_ = false;
   bool is_running_ = false;
   bool is_stopped_ = false;

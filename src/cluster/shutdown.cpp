@@ -63,7 +63,8 @@ void Shutdown::handle_message(NodeId peer, const Message& message) {
   }
 }
 
-void Shutdown::handle_lost_peer(NodeId peer) {
+void Shutdown::handle_lost_peer(NodeId peer, bool is_refused) {
+  if (is_refused) refusing_nodes_.insert(peer);
   awaited_children_.erase(peer);
   if (recipients_.erase(peer) != 0) pending_outcome_acks_.erase(peer);
 }
@@ -87,8 +88,20 @@ bool Shutdown::process_events() {
   return true;
 }
 
+// A quorum that lacks the outcome may go on with the run. The agents of a launcher exit with it.
+std::optional<EndNotice> Shutdown::create_end_notice() const {
+  if (source_ || is_unconfirmed_ || node_.config.has_launcher || !node_.is_current || outcome_.run_id.empty())
+    return std::nullopt;
+  EndNotice notice{node_.state.command_end, {}};
+  for (NodeId node = 0; node < node_.config.nodes.size(); ++node) {
+    if (!acknowledgement_.nodes.contains(node) && !refusing_nodes_.contains(node)) notice.nodes.push_back(node);
+  }
+  return notice.nodes.empty() ? std::nullopt : std::optional(std::move(notice));
+}
+
 Outcome Shutdown::get_outcome() const {
   Outcome outcome = outcome_;
+  outcome.end_notice = create_end_notice();
   outcome.is_unconfirmed = outcome.exit_status == 0 && is_unconfirmed_;
   // A launcher sees the start of a later epoch itself.
   if (!outcome.is_unconfirmed || node_.config.has_launcher) return outcome;

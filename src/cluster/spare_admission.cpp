@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/epoch_plan.hpp"
+
 namespace reprise::cluster {
 namespace {
 
@@ -45,10 +47,10 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   } else if (std::ranges::count(state.spares, Member{peer, join.incarnation}) != 0) {
     member_.send_start(peer);
   } else if (!is_deferred(peer, join) &&
-             (!pending_joins_.contains(peer) || pending_joins_[peer].incarnation != join.incarnation)) {
+             (!pending_joins_.contains(peer) || pending_joins_[peer].request.incarnation != join.incarnation)) {
     member_.remove_spare(peer);
     EpochState next_state = state;
-    pending_joins_[peer] = {join.incarnation, ++next_state.join_count};
+    pending_joins_[peer] = {join, ++next_state.join_count};
     member_.apply_state(std::move(next_state));
   }
 }
@@ -63,10 +65,15 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
   std::vector<Member> spares;
   for (const auto& [node, join] : pending_joins_) {
     if (progress.join_count >= join.join_count && member_.has_quorum(&SubtreeProgress::join_count, join.join_count))
-      spares.push_back({node, join.incarnation});
+      spares.push_back({node, join.request.incarnation});
   }
   if (spares.empty()) return;
-  member_.add_spares(spares);
+  RunHistory history = member_.get_state().history;
+  for (const Member& spare : spares) {
+    const Join& join = pending_joins_.at(spare.node).request;
+    record_member(node_.config, spare.node, join.shared_argument_hash, join.failure_domain, history);
+  }
+  member_.add_spares(spares, std::move(history));
   for (const Member& spare : spares) {
     node_.log(node_.describe(spare.node) + " has joined as a spare");
     pending_joins_.erase(spare.node);

@@ -19,7 +19,7 @@ class SpareAdmission {
 
  private:
   struct PendingJoin {
-    std::uint64_t incarnation = 0;
+    Join request;
     std::uint64_t join_count = 0;  ///< The first EpochState::join_count after the request.
   };
 

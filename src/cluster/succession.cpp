@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/failure_domains.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
 
@@ -60,8 +61,10 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   const std::uint32_t rank = find_rank(active_nodes, config.id).value_or(UINT32_MAX);
   const bool is_leader = is_node_lost && failure.suspect == active_nodes[0].node ? rank == 1 || rank == 2 : rank == 0;
   if (!is_leader || !find_rank(active_nodes, failure.suspect)) return std::nullopt;
-  return replace_active_nodes(config,
-                              {state.epoch + 1, 0, failure, active_nodes, state.spares, list_available_spares(state)},
+  std::vector<Member> candidates = list_available_spares(state);
+  order_by_domain_load(state.history.failure_domains, active_nodes, candidates,
+                       is_node_lost ? std::optional(failure.suspect) : std::nullopt);
+  return replace_active_nodes(config, {state.epoch + 1, 0, failure, active_nodes, state.spares, std::move(candidates)},
                               is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
 }
 
@@ -135,6 +138,8 @@ void Succession::handle_own_promise(const std::optional<ProbeResponse>& response
   if (response) {
     promise.voters = {{node_.config.id, node_.incarnation}};
     promise.summary = summarize_response(*response);
+    if (request_.is_first() && !response->failure_domain.empty())
+      promise.summary.failure_domains = {{node_.config.id, response->failure_domain}};
   }
   handle_promise(node_.config.id, promise);
 }

@@ -18,7 +18,6 @@ constexpr Duration successor_timeout = std::chrono::seconds(1);
 }  // namespace
 
 bool SharingDetector::is_shared(const std::string& final_path, const Path& target) {
-  if (options_.may_have_unseen_nodes) return false;
   Disk& disk = platform_.get_disk();
   try {
     Path directory = target.parent_path();
@@ -28,7 +27,9 @@ bool SharingDetector::is_shared(const std::string& final_path, const Path& targe
     const std::scoped_lock lock(*monitor_);
     if (const auto result = results_.find(key); result != results_.end()) return result->second;
     const Path probe = directories_.create_probe(directory);
-    results_[key] = is_visible_to_witnesses(is_relative ? probe.lexically_relative(disk.resolve_path(".")) : probe);
+    const Sharing sharing = ask_witnesses(is_relative ? probe.lexically_relative(disk.resolve_path(".")) : probe);
+    options_.observer->report_sharing(sharing);
+    results_[key] = sharing == Sharing::verified;
     disk.remove_empty_directory(probe);
     return results_[key];
   } catch (const std::system_error&) {
@@ -36,44 +37,55 @@ bool SharingDetector::is_shared(const std::string& final_path, const Path& targe
   }
 }
 
-// A machine that lacks the directory would lack the outputs if it got rank 0, which a spare does first.
-bool SharingDetector::is_missing_on_successor(std::vector<StoragePeer> peers, const Path& path) {
-  if (peers.empty()) return false;
-  std::set<NodeId> member_ids;
-  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
-  std::ranges::sort(peers, {},
-                    [&](const StoragePeer& peer) { return std::pair(member_ids.contains(peer.id), peer.id); });
+// A machine that lacks the directory would lack the outputs if it got rank 0: first a spare, and then the last rank.
+Sharing SharingDetector::ask_successors(std::vector<StoragePeer> peers, const Path& path) {
+  if (peers.empty()) return Sharing::verified;
+  std::map<NodeId, std::ptrdiff_t> orders;
+  for (const StoragePeer& member : options_.members)
+    orders.emplace(member.id, std::ssize(options_.members) - std::ssize(orders));
+  std::ranges::sort(peers, {}, [&](const StoragePeer& peer) { return std::pair(orders[peer.id], peer.id); });
   peers.resize(std::min(peers.size(), max_successor_count));
   StorageClientOptions options = options_;
-  options.request_timeout = successor_timeout;
-  return std::ranges::any_of(
-      storage::ReplicatedStore(platform_, options).call_servers(peers, storage::Operation::find_file, path.native()),
-      [](const storage::Reply& reply) { return reply.is_success && reply.data != "1"; });
+  if (options_.is_sharing_verified) options.request_timeout = successor_timeout;
+  Sharing sharing = Sharing::verified;
+  for (const storage::Reply& reply :
+       storage::ReplicatedStore(platform_, options).call_servers(peers, storage::Operation::find_file, path.native())) {
+    if (reply.is_success && reply.data != "1") return Sharing::refuted;
+    if (!reply.is_success && !options_.is_sharing_verified) sharing = Sharing::unknown;
+  }
+  return sharing;
 }
 
-bool SharingDetector::is_visible_to_witnesses(const Path& path) {
+Sharing SharingDetector::ask_witnesses(const Path& path) {
   storage::ReplicatedStore store(platform_, options_);
   const StoragePeer& self = options_.members[options_.node_index];
   const std::vector<StoragePeer> peers = store.list_agents();
-  const auto find_file = [&](const StoragePeer& server) {
-    return store.call_servers({&server, 1}, storage::Operation::find_file, path.native()).front();
+  std::set<std::string> present_machines;
+  for (const StoragePeer& peer : peers) present_machines.insert(peer.machine);
+  // An absent machine may return and get rank 0.
+  if (present_machines.size() < self.machine_count && !options_.is_sharing_verified) return Sharing::unknown;
+  const auto ask_server = [&](const StoragePeer& server) {
+    const storage::Reply reply = store.call_servers({&server, 1}, storage::Operation::find_file, path.native()).front();
+    if (!reply.is_success) return Sharing::unknown;
+    return reply.data == "1" ? Sharing::verified : Sharing::refuted;
   };
   std::set<std::string> machines{self.machine};
   for (auto peer = peers.begin(); peer != peers.end() && machines.size() <= witness_count; ++peer) {
     if (machines.contains(peer->machine)) continue;
-    const storage::Reply reply = find_file(*peer);
-    if (reply.is_success && reply.data != "1") return false;
-    if (reply.is_success) machines.insert(peer->machine);
+    const Sharing sharing = ask_server(*peer);
+    if (sharing == Sharing::refuted) return sharing;
+    if (sharing == Sharing::verified) machines.insert(peer->machine);
   }
   const auto colocated_count = static_cast<std::size_t>(std::ranges::count(peers, self.machine, &StoragePeer::machine));
-  if (machines.size() == 1 && colocated_count < std::max<std::size_t>(peers.size(), options_.agent_count)) return false;
+  if (machines.size() == 1 && colocated_count < std::max<std::size_t>(peers.size(), options_.agent_count))
+    return Sharing::unknown;
   std::vector<StoragePeer> successors = peers;
   std::erase_if(successors, [&](const StoragePeer& peer) {
     return peer.machine == options_.members.front().machine || !machines.insert(peer.machine).second;
   });
-  if (is_missing_on_successor(std::move(successors), path)) return false;
+  const Sharing sharing = ask_successors(std::move(successors), path);
   // Node 0 comes last, so that it gets no request from every node unless the file system is shared.
-  return options_.node_index == 0 || find_file(options_.members.front()).data == "1";
+  return sharing != Sharing::verified || options_.node_index == 0 ? sharing : ask_server(options_.members.front());
 }
 
 }  // namespace reprise::output

@@ -22,9 +22,9 @@ class SharingDetector {
   bool is_shared(const std::string& final_path, const Path& target);
 
  private:
-  /// Asks the first of `peers`, and ignores those that do not answer.
-  bool is_missing_on_successor(std::vector<StoragePeer> peers, const Path& path);
-  bool is_visible_to_witnesses(const Path& path);
+  /// Asks those of `peers` that would get rank 0 first. Each must answer, unless an earlier epoch has verified them.
+  Sharing ask_successors(std::vector<StoragePeer> peers, const Path& path);
+  Sharing ask_witnesses(const Path& path);
 
   Platform& platform_;
   const StorageClientOptions& options_;

@@ -95,6 +95,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     report_storage_status(cause);
     kill(getpid(), SIGKILL);
   }
+  void report_sharing(Sharing sharing) override { link_->send_message(SharingReport{sharing}); }
   void report_storage_progress(const std::string& activity, const std::string& text) override {
     link_->send_message(StorageStatus{text, activity});
   }
@@ -183,7 +184,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.node_index = node_index;
   options.members = config.storage_peers;
   options.agent_count = config.agent_count;
-  options.may_have_unseen_nodes = config.may_have_unseen_nodes;
+  options.is_sharing_verified = config.is_sharing_verified;
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);

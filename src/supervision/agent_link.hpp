@@ -44,7 +44,7 @@ struct ProgramConfig {
   std::vector<Address> addresses;  ///< The transport listeners, by node index.
   std::vector<StoragePeer> storage_peers;
   std::uint32_t agent_count = 0;
-  bool may_have_unseen_nodes = false;  ///< See StorageClientOptions.
+  bool is_sharing_verified = false;  ///< See StorageClientOptions.
   bool is_shared_memory_enabled = false;
   bool is_directory_shared = false;
   std::string staging_directory;
@@ -173,10 +173,13 @@ struct LogText {
 struct TaskExit {
   bool has_exited = true;
 };
-using ProgramMessage =
-    std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
-                 RestoreTime, CheckpointStart, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost,
-                 CodeChange, UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict, FullDisk, TaskExit>;
+struct SharingReport {
+  Sharing sharing = Sharing::unknown;
+};
+using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
+                                    UnreachablePeer, RestoreTime, CheckpointStart, SnapshotEnd, LongTask,
+                                    CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange, UnleasedCode, OwnExit,
+                                    FilteredOutput, LogText, OutputConflict, FullDisk, TaskExit, SharingReport>;
 
 class AgentLink {
  public:

@@ -24,7 +24,7 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
-                                   storage_peers, agent_count, may_have_unseen_nodes, is_shared_memory_enabled,
+                                   storage_peers, agent_count, is_sharing_verified, is_shared_memory_enabled,
                                    is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
                                    checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,
                                    is_changed_program_accepted, is_math_portable, pin_directory, kept_checkpoint_count,
@@ -38,6 +38,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_launches, needs_single_worker)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FullDisk, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharingReport, sharing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)

@@ -17,9 +17,11 @@
 #include <thread>
 
 #include "cluster/agent.hpp"
+#include "cluster/failure_domains.hpp"
 #include "cluster/output_cleanup.hpp"
 #include "cluster/system/certificates.hpp"
 #include "cluster/system/child_process.hpp"
+#include "cluster/system/end_notifier_process.hpp"
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
@@ -39,9 +41,6 @@ constexpr int heap_trim_interval_milliseconds = 2000;
 /// After SIGINT, a disk that hangs delays the exit by this time.
 constexpr Duration interrupt_timeout = std::chrono::seconds(5);
 
-/// In the directory of a `reprise node` that the user has interrupted, or that has seen the end of its run.
-constexpr const char* exit_marker_name = "clean-exit";
-
 void write_exit_marker(const AgentConfig& agent) {
   if (!agent.has_launcher) std::ofstream(Path(agent.directory) / exit_marker_name).close();
 }
@@ -53,6 +52,10 @@ AgentConfig complete_config(const ProcessConfig& config) {
   agent.argument_hash = hash_command(config.command, false);
   agent.shared_argument_hash = hash_command({config.command.begin() + 1, config.command.end()}, false);
   agent.has_fma = !is_math_portable();
+  const char* topology_address = std::getenv("SLURM_TOPOLOGY_ADDR");
+  const char* topology_pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  if (agent.failure_domain.empty() && topology_address != nullptr && topology_pattern != nullptr)
+    agent.failure_domain = parse_leaf_switch(topology_address, topology_pattern);
   std::error_code ignored;
   agent.has_crashed = !remove(Path(agent.directory) / exit_marker_name, ignored) && !agent.has_launcher;
   utsname system{};
@@ -327,6 +330,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     // The run may continue without a node that leaves, is cut off or is refused.
     clean_up_program_files(config.agent,
                            (outcome.epoch != 0 && !outcome.is_unconfirmed) || (is_refused && has_linked_journal));
+    if (outcome.end_notice) start_end_notifier(config, *outcome.end_notice);
   } catch (const std::exception& error) {
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + " cannot clean up: " + error.what()});
   }
