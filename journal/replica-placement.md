@@ -39,3 +39,12 @@ because `--nodes` may go through the hosts twice.
   Otherwise one paused spare would stop all checkpoints.
 - A third failure domain. With domains of 100, 100 and 1 machines, the single one would hold a copy of everything. The groups
   are formed domain by domain, so they have three domains when the domains are of equal size.
+
+## Failure domains
+
+A node knows only its own label, from its option, its line of the host file or its Slurm step. A common table would have needed an exchange in
+each of the five ways to start nodes. The label travels with the node's promise or its `Join` instead, and the epoch's history keeps it.
+Labels do not replace the rule on adjacent machines, since a zone still consists of racks. One label on all nodes, as under a single switch, is ignored.
+
+The status derives the survivable losses from the live nodes and the quorum, not from the holders of each file, which only the programs know.
+It is silent until a checkpoint has been placed on those nodes, and does not notice a copy that was diverted from a slow or full disk.

@@ -6,7 +6,7 @@ endforeach()
 
 reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp fast_recovery_test.cpp
                  output_tracker_test.cpp state_file_test.cpp
-                 spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
+                 failure_domains_test.cpp spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
                  LIBRARIES reprise_cluster LABEL sanitize)
 reprise_add_test(output_branch_test SOURCES output_branch_test.cpp LIBRARIES reprise_commands)
 reprise_add_test(epoch_search_test SOURCES epoch_search_test.cpp LIBRARIES reprise_cluster reprise_simulator)

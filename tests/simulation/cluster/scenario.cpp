@@ -89,6 +89,7 @@ class Scenario {
                              config_.target_active_count, config_.has_launcher ? "with" : "no",
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_metadata_store_external ? "external" : "own"));
+    if (schedule_ == Schedule::rack && random_.draw_chance(0.5)) assign_failure_domains(random_, cluster_);
     start_run(false);
     inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {

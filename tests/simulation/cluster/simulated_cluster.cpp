@@ -282,6 +282,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
       if (!status->active_nodes.empty() && status->active_nodes[0] == node_)
         cluster_.checker_.observe_spare_count(status->epoch, status->spares.size());
       cluster_.nodes_[node_].status_message = status->message;
+      cluster_.nodes_[node_].survivable_losses = status->survivable_losses;
       cluster_.nodes_[node_].status_time = cluster_.simulation_.get_scheduler().get_time();
     }
     const auto* outcome = std::get_if<cluster::Outcome>(&event);
@@ -339,6 +340,7 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
   config.id = node;
   config.listen_host = config.nodes[node].host;
   config.is_restart = is_restart;
+  config.failure_domain = nodes_[node].failure_domain;
   log(fmt::format("node {} starts its agent{}{}", node, is_restart ? " again" : "",
                   config.is_resume ? " with --resume" : ""));
   nodes_[node].is_termination_requested = false;

@@ -34,8 +34,10 @@ class SimulatedCluster {
     bool is_restart = false;           ///< The launcher has started the agent again.
     cluster::NodeState initial_state;  ///< What the agent found on its disk and in the shared directory.
     int slowdown = 1;                  ///< Of the tasks of programs that start from now on.
-    std::string status_message;        ///< As `reprise status` would show it.
+    std::string failure_domain;
+    std::string status_message;  ///< As `reprise status` would show it.
     Duration status_time{};
+    std::optional<cluster::SurvivableLosses> survivable_losses;
   };
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);

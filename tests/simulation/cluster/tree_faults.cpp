@@ -40,24 +40,25 @@ void restore_nodes(Simulation& simulation, SimulatedCluster& cluster) {
   }
 }
 
-/// Destroys `nodes` once two further checkpoints are acknowledged. Returns false if the run ends before that.
-bool destroy_after_checkpoint(Simulation& simulation, Random& random, SimulatedCluster& cluster,
-                              const std::vector<NodeId>& nodes) {
-  Checker& checker = cluster.get_checker();
+/// Waits for two further acknowledgements. Returns false if the run ends before that.
+bool wait_for_checkpoints(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  const Checker& checker = cluster.get_checker();
   for (int count = 0; count < 2; ++count) {
     const std::uint64_t position = checker.get_acknowledged_position();
     simulation.run_until([&] { return checker.get_acknowledged_position() > position || cluster.get_outcome(); },
                          run_timeout);
   }
   simulation.run_for(random.draw_duration(1ms, 1s));
-  if (cluster.get_outcome()) return false;
+  return !cluster.get_outcome();
+}
+
+void destroy_nodes(SimulatedCluster& cluster, const std::vector<NodeId>& nodes) {
   cluster.log(fmt::format("FAULT: the nodes {} are destroyed", nodes));
   for (const NodeId node : nodes) {
-    checker.observe_disk_damage(node, true);
+    cluster.get_checker().observe_disk_damage(node, true);
     cluster.get_node(node).is_destroyed = true;
     cluster.get_machine(node).lose_power();
   }
-  return true;
 }
 
 }  // namespace
@@ -111,16 +112,37 @@ void inject_failure_at_shutdown(Simulation& simulation, Random& random, Simulate
   restore_nodes(simulation, cluster);
 }
 
+void assign_failure_domains(Random& random, SimulatedCluster& cluster) {
+  const std::uint64_t domain_count = 3 + random.draw_integer(3);
+  const bool is_interleaved = random.draw_chance(0.5);
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
+    cluster.get_node(node).failure_domain =
+        fmt::format("rack{}", is_interleaved ? node % domain_count : node * domain_count / cluster.get_node_count());
+  }
+}
+
 bool inject_correlated_losses(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
   const NodeId node_count = cluster.get_node_count();
-  for (std::uint64_t count = random.draw_integer(3); count > 0; --count) {
-    if (!destroy_after_checkpoint(simulation, random, cluster, {static_cast<NodeId>(random.draw_integer(node_count))}))
-      return false;
+  const std::uint64_t single_loss_count = random.draw_integer(3);
+  for (std::uint64_t count = 0; count < single_loss_count; ++count) {
+    if (!wait_for_checkpoints(simulation, random, cluster)) return false;
+    destroy_nodes(cluster, {static_cast<NodeId>(random.draw_integer(node_count))});
   }
+  // The status counts a destroyed spare until that has been silent for a failure timeout.
+  if (single_loss_count != 0) simulation.run_for(cluster.get_config().failure_timeout);
+  if (!wait_for_checkpoints(simulation, random, cluster)) return false;
   const NodeId first = random.draw_chance(0.3) ? 0 : random.draw_integer(node_count);
+  const std::string& domain = cluster.get_node(first).failure_domain;
+  const auto& losses = cluster.get_node(cluster.get_checker().get_coordinator()).survivable_losses;
+  const bool is_domain_lost = losses && std::ranges::count(losses->failure_domains, domain) != 0;
   std::vector<NodeId> nodes;
-  for (NodeId index = 0; index < node_count / 4; ++index) nodes.push_back((first + index) % node_count);
-  return destroy_after_checkpoint(simulation, random, cluster, nodes);
+  for (NodeId index = 0; index < node_count; ++index) {
+    const NodeId node = (first + index) % node_count;
+    if (is_domain_lost ? cluster.get_node(node).failure_domain == domain : index < node_count / 4)
+      nodes.push_back(node);
+  }
+  destroy_nodes(cluster, nodes);
+  return true;
 }
 
 void expect_agent_exits(Simulation& simulation, SimulatedCluster& cluster, Duration timeout) {

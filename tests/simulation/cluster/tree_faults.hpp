@@ -17,8 +17,12 @@ bool inject_concurrent_failures(Simulation& simulation, Random& random, Simulate
 /// An active node fails shortly before the end of the run or while the outcome spreads, and returns after the end.
 void inject_failure_at_shutdown(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
-/// Up to two machines are destroyed in turn, and then a quarter of the host list at once, each after a new checkpoint.
-/// Returns false if the run ends before that.
+/// Divides the nodes into 3 to 5 failure domains, as blocks of the host list or in turn.
+void assign_failure_domains(Random& random, SimulatedCluster& cluster);
+
+/// Up to two machines are destroyed in turn, each after a new checkpoint. Then a quarter of the host list is destroyed
+/// at once, or a failure domain whose loss the status says that the run survives. Returns false if the run ends before
+/// that.
 bool inject_correlated_losses(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
 /// Throws unless all agents exit within `timeout`.

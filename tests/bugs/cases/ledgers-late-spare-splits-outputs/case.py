@@ -19,7 +19,7 @@ SPARE, STEP_COUNT = 4, 20
 
 
 def check_files(scenario: Scenario) -> Verdict:
-    command = [scenario.build_program("model.cpp")]
+    command = [scenario.build_program("gated_output_model.cpp")]
     gate_path = scenario.directory / "gate"
     os.environ["REPRISE_DIRECT_PATHS"] = str(gate_path)
     machines = NetworkMachines(scenario, SPARE + 1)
