@@ -1,6 +1,6 @@
 # Another hard link got the content only when the run succeeded
 
-Cases: `known-1.4-hard-link-updated-late`, and `layer-hard-link-stays-old-after-kill`, which still fails if the kill precedes the update.
+Case: `layer-hard-link-stays-old-after-kill`. A stop has since replaced the write-back below: see file-stops.md.
 Found by a model tester of the part `known`.
 
 ## How it showed
