@@ -9,11 +9,13 @@ subroutine reprise_save_fields(path, fields, attributes)
   call c_save_fields(path, fields, attributes)
 end subroutine
 
-! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition.
-subroutine reprise_load_fields(path, fields)
+! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition. With `record`, it reads
+! that index, from 1, of the store's leading dimension, which is the last in Fortran order and which the fields lack.
+subroutine reprise_load_fields(path, fields, record)
   character(*, c_char), intent(in) :: path
   type(*), intent(in) :: fields(..)
-  call c_load_fields(path, fields)
+  integer(c_int), intent(in), optional :: record
+  call c_load_fields(path, fields, record)
 end subroutine
 
 ! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.

@@ -85,12 +85,15 @@ void reprise_fortran_save_fields(Descriptor path, Descriptor fields, Descriptor 
   });
 }
 
-void reprise_fortran_load_fields(Descriptor path, Descriptor fields) {
+void reprise_fortran_load_fields(Descriptor path, Descriptor fields, const int* record) {
   report_errors("reprise_load_fields", [&] {
     ArrayPacker packer;
     Converter converter;
     const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
-    reprise_load_fields(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size());
+    const char* store_path = converter.convert_text(get_trimmed_text(*path));
+    if (record == nullptr) return reprise_load_fields(store_path, named_fields.data(), named_fields.size());
+    check_minimum("record", *record, 1);
+    reprise_load_record(store_path, named_fields.data(), named_fields.size(), *record - 1);
   });
 }
 

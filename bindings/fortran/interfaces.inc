@@ -44,10 +44,11 @@ interface
     type(*), intent(in), optional :: attributes(..)
   end subroutine
 
-  subroutine c_load_fields(path, fields) bind(c, name='reprise_fortran_load_fields')
+  subroutine c_load_fields(path, fields, record) bind(c, name='reprise_fortran_load_fields')
     import
     character(*, c_char), intent(in) :: path
     type(*), intent(in) :: fields(..)
+    integer(c_int), intent(in), optional :: record
   end subroutine
 
   ! Blocks, and returns a numeric attribute of a Zarr store.

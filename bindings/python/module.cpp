@@ -219,6 +219,10 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
            wrap_call<const std::string&, Fields>([](Runtime& runtime, CallSite site, const auto&... arguments) {
              return runtime.load_fields(arguments..., site);
            }));
+  type.def("_load_record", wrap_call<const std::string&, Fields, std::int64_t>(
+                               [](Runtime& runtime, CallSite site, const auto&... arguments) {
+                                 return runtime.load_fields(arguments..., site);
+                               }));
 }
 
 void define_task_calls(RuntimeClass& type) {

@@ -1,4 +1,4 @@
-// load_fields with a record, on several nodes and in C++ and C, from a store that xarray writes.
+// load_fields with a record, on several nodes and in each language, from a store that xarray writes.
 #include "packaging/installed_package.hpp"
 
 namespace reprise::testing {
@@ -68,7 +68,7 @@ cut -d ' ' -f 1 expected)script");
   EXPECT_EQ(output, "true\ntrue\n308199745.0\n");
 }
 
-TEST_F(StoreRecords, CCountsFromZero) {
+TEST_F(StoreRecords, CCountsFromZeroAndFortranFromOne) {
   const std::string output = run_script(R"script(
 cat > model.c <<'END'
 #include <reprise/reprise.h>
@@ -83,9 +83,30 @@ int main(void) {
   printf("%.0f\n", value);
 }
 END
+cat > model.f90 <<'END'
+program model
+  use reprise
+  implicit none
+  type(reprise_field) :: wind
+  double precision :: values(1)
+  character(8) :: argument
+  integer :: record
+  call get_command_argument(1, argument)
+  read (argument, *) record
+  call reprise_initialize()
+  wind = reprise_create_field('wind', reprise_create_partition(240000, 5), reprise_real64)
+  call reprise_load_fields('forcing.zarr', [reprise_named_field('wind', wind, 'x=600 y=400')], record=record)
+  call reprise_read_field(wind, reprise_create_range(240000, 240000), values)
+  print '(i0)', nint(values)
+end program
+END
 gcc model.c -o c_model $(pkg-config --cflags --libs reprise)
-reprise run --nodes 3 --workers 1 -- ./c_model)script");
-  EXPECT_EQ(output, "4239999\n");
+gfortran model.f90 -o fortran_model $(pkg-config --cflags --libs reprise-fortran)
+reprise run --nodes 3 --workers 1 -- ./c_model
+reprise run --nodes 3 --workers 1 -- ./fortran_model 8
+./fortran_model 0 2> errors || grep -o 'record is 0.*' errors
+./fortran_model 9 2> errors || grep -o 'no record 8 (counted from 0)' errors)script");
+  EXPECT_EQ(output, "4239999\n7239999\nrecord is 0, but must be at least 1\nno record 8 (counted from 0)\n");
 }
 
 }  // namespace

@@ -4,13 +4,14 @@ import atexit
 import io
 import marshal
 import numbers
+import operator
 import os
 import struct
 import sys
 import threading
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, SupportsIndex
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -217,8 +218,14 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         self._save_fields(os.fsencode(path), convert_fields(fields, is_before_upgrade),
                           convert_attributes(attributes, is_before_upgrade))
 
-    def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField]) -> Attributes:
-        """Blocks, reads the fields from a Zarr store, and returns its attributes."""
+    def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
+                    record: SupportsIndex | None = None) -> Attributes:
+        """Blocks, reads the fields from a Zarr store, and returns its attributes.
+
+        With `record`, it reads that index of the leading dimension of each array, which the fields lack.
+        """
+        if record is not None:
+            return dict(self._load_record(os.fsencode(path), convert_fields(fields), operator.index(record)))
         return dict(self._load_fields(os.fsencode(path), convert_fields(fields)))
 
     def register_loop_state(self, counter: int | float, *variables: Any) -> tuple[Any, ...]:
