@@ -15,8 +15,11 @@ not lead to the agent, since a script may suspend an unrelated one with SIGTSTP.
 
 **Cost.** About three reads of `/proc` for each process of the script and each batch of lines on rank 0, and one `waitid` at each start of a command.
 
-**Rejected.** A parent may be descheduled between reaping a killed child and connecting to the agent, and a scan then sees neither.
-A `waitid` with `WNOWAIT` before each wait would close that interval of two system calls, but lets a SIGCHLD handler reap the child first.
+**A wrong guess.** A parent may be descheduled between reaping a killed child and connecting to the agent, and a scan then sees neither.
+We left that interval of two system calls open, since a `waitid` with `WNOWAIT` before each wait lets a SIGCHLD handler reap the child first.
+The first case then failed once in three runs of the suite under sixfold overload. histories-reaped-child-prints-partial-result widens the interval
+with strace, and failed 2 of 2 times. The wait now looks first, unless it blocks with a handler installed and SIGCHLD unblocked, which neither bash
+nor dash does. The case passes 10 of 10 times.
 
 ## Two further instances
 

@@ -27,7 +27,7 @@ struct AgentRequest {
     announce_signal,   ///< The sender is about to call kill() with `pid` and the signal `value`.
     identify_sender,   ///< The agent answers with one byte if `pid` has announced SIGTERM.
     inherit_children,  ///< The sender has executed a program, and has children from before that.
-    abandon_children   ///< The sender is about to exit, and has children that it has not waited for.
+    abandon_children   ///< The sender is about to reap a killed child, or to exit without waiting for its children.
   };
   Kind kind = Kind::join;
   pid_t pid = 0;  ///< 0 if the sender does not know it.

@@ -243,11 +243,35 @@ int finish_shell_command(int wait_status) {
   return wait_status;
 }
 
-/// Returns `wait_for_child(address)`, which stores a status like wait(). `status` may be null.
-template <class Wait>
-pid_t reap_child(int* status, const Wait& wait_for_child) {
+/// Whether a handler of SIGCHLD could reap a child as soon as a wait with `flags` has found it.
+bool may_handler_reap_child(int flags) {
+  sigset_t blocked_signals;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked_signals);
+  struct sigaction action {};
+  sigaction(SIGCHLD, nullptr, &action);
+  return (flags & WNOHANG) == 0 && sigismember(&blocked_signals, SIGCHLD) == 0 && action.sa_handler != SIG_DFL;
+}
+
+/// Like wait4(), but lets the agent see a killed child before it is reaped. A parent that is descheduled between
+/// reaping and reporting it would leave no trace of the kill, while the rest of a pipeline prints a partial result.
+pid_t wait_for_child(pid_t selector, int* status, int flags, rusage* usage) {
+  if (get_agent_pid() == 0 || may_handler_reap_child(flags)) return REPRISE_NEXT(wait4)(selector, status, flags, usage);
+  const idtype_t type = selector == -1 ? P_ALL : (selector > 0 ? P_PID : P_PGID);
+  const auto id = static_cast<id_t>(selector == 0 ? getpgrp() : std::abs(selector));
+  while (true) {
+    siginfo_t child{};
+    if (REPRISE_NEXT(waitid)(type, id, &child, flags | WEXITED | WNOWAIT) != 0) return -1;
+    if (child.si_pid == 0) return 0;
+    if (child.si_code == CLD_KILLED && child.si_status == SIGKILL)
+      call_agent({reprise::AgentRequest::Kind::abandon_children});
+    // Another thread may have reaped it.
+    if (const pid_t pid = REPRISE_NEXT(wait4)(child.si_pid, status, flags | WNOHANG, usage); pid > 0) return pid;
+  }
+}
+
+pid_t reap_child(pid_t selector, int* status, int flags, rusage* usage) {
   int own_status = 0;
-  const pid_t pid = wait_for_child(&own_status);
+  const pid_t pid = wait_for_child(selector, &own_status, flags, usage);
   if (pid > 0) report_child_status(pid, own_status);
   if (pid > 0 && status != nullptr) *status = own_status;
   follow_replacements_of_child();
@@ -339,10 +363,8 @@ int pclose(FILE* stream) {
   if (const std::optional<int> status = close_task_command(stream)) return *status;
   return finish_shell_command(REPRISE_NEXT(pclose)(stream));
 }
-pid_t wait(int* status) { return reap_child(status, REPRISE_NEXT(wait)); }
-pid_t waitpid(pid_t pid, int* status, int flags) {
-  return reap_child(status, [&](int* address) { return REPRISE_NEXT(waitpid)(pid, address, flags); });
-}
+pid_t wait(int* status) { return reap_child(-1, status, 0, nullptr); }
+pid_t waitpid(pid_t pid, int* status, int flags) { return reap_child(pid, status, flags, nullptr); }
 int waitid(idtype_t type, id_t id, siginfo_t* status, int flags) {
   const int result = REPRISE_NEXT(waitid)(type, id, status, flags);
   if (result == 0 && status != nullptr && status->si_pid != 0 && status->si_code <= CLD_DUMPED) {
@@ -352,12 +374,8 @@ int waitid(idtype_t type, id_t id, siginfo_t* status, int flags) {
   follow_replacements_of_child();
   return result;
 }
-pid_t wait3(int* status, int flags, rusage* usage) noexcept {
-  return reap_child(status, [&](int* address) { return REPRISE_NEXT(wait3)(address, flags, usage); });
-}
-pid_t wait4(pid_t pid, int* status, int flags, rusage* usage) noexcept {
-  return reap_child(status, [&](int* address) { return REPRISE_NEXT(wait4)(pid, address, flags, usage); });
-}
+pid_t wait3(int* status, int flags, rusage* usage) noexcept { return reap_child(-1, status, flags, usage); }
+pid_t wait4(pid_t pid, int* status, int flags, rusage* usage) noexcept { return reap_child(pid, status, flags, usage); }
 
 FILE* popen(const char* command, const char* mode) {
   if (is_intercepting() && is_in_task()) return open_task_command(command, mode);
