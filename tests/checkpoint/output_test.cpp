@@ -123,14 +123,25 @@ TEST(OutputTest, CheckpointsAfterAHandoverDoNotVerifyAllEarlierOutputs) {
   EXPECT_TRUE(run.run_to_step(file_count + 4));  // The commit checks that every pack has three copies.
 }
 
-TEST(OutputTest, UnreachableSpareDoesNotHideASharedFileSystem) {
-  SimulatedRun run({.workload = {.output_directory = "/shared/output"}, .output_location = OutputLocation::automatic});
+/// Returns the number of copies that were seen while a spare was silent from the start of the epoch.
+std::size_t count_copies_with_unreachable_spare(bool is_sharing_verified) {
+  SimulatedRun run({.is_sharing_verified = is_sharing_verified,
+                    .workload = {.output_directory = "/shared/output"},
+                    .output_location = OutputLocation::automatic});
   run.start_epoch({0, 1, 2}, {3});
   run.set_paused(3, true);
   std::size_t copy_count = 0;
   run.disk_hook = [&](NodeId) { copy_count += count_output_copies(run, 3); };
-  ASSERT_TRUE(run.run_to_step(2));
-  EXPECT_EQ(copy_count, 0U);
+  EXPECT_TRUE(run.run_to_step(2));
+  return copy_count;
+}
+
+TEST(OutputTest, UnreachableSpareDoesNotHideASharedFileSystemThatItHasSeen) {
+  EXPECT_EQ(count_copies_with_unreachable_spare(true), 0U);
+}
+
+TEST(OutputTest, SpareThatHasNeverAnsweredDoesNotCountAsSharing) {
+  EXPECT_GT(count_copies_with_unreachable_spare(false), 0U);
 }
 
 TEST(OutputTest, FilesThatARolledBackOrEmptyDiskLacksAreRestored) {

@@ -119,6 +119,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.epoch = epoch_;
   options.members = list_peers(members);
   options.agent_count = options_.agent_count;
+  options.is_sharing_verified = options_.is_sharing_verified;
   options.kept_checkpoint_count = options_.kept_checkpoint_count;
   options.transfer_timeout = options.unreachable_timeout = options_.transfer_timeout;
   options.is_directory_shared = options_.is_directory_shared;

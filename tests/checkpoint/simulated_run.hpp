@@ -18,7 +18,8 @@ inline constexpr const char* store_directory = "/store";
 
 struct RunOptions {
   std::uint32_t node_count = 4;
-  std::uint32_t agent_count = 0;  ///< See StorageClientOptions.
+  std::uint32_t agent_count = 0;     ///< See StorageClientOptions.
+  bool is_sharing_verified = false;  ///< See StorageClientOptions.
   Workload workload{};
   std::uint64_t seed = 1;
   bool is_directory_shared = false;

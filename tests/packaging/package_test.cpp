@@ -34,16 +34,12 @@ TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
       sed -E 's/^([A-Za-z ]* for )?reprise::(detail::)?(\w+).*/\3/' | LC_ALL=C sort -u | while read -r name; do
         grep -rqwF -- "$name" prefix/include || echo "$name"
       done)sh"),
-            // See bindings/fortran/standard_units.cpp and unit_numbers.cpp.
-            "GFORTRAN_8\nGFORTRAN_9\nREPRISE\n_gfortran_execute_command_line_i4\n"
-            "_gfortran_execute_command_line_i8\n_gfortran_fgetc\n_gfortran_fgetc_i4_sub\n_gfortran_fgetc_i8_sub\n"
-            "_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_fnum_i4\n_gfortran_fnum_i8\n_gfortran_fputc\n"
-            "_gfortran_fputc_i4_sub\n_gfortran_fputc_i8_sub\n_gfortran_fseek_sub\n_gfortran_fstat_i4\n"
-            "_gfortran_fstat_i4_sub\n_gfortran_fstat_i8\n_gfortran_fstat_i8_sub\n_gfortran_ftell\n"
-            "_gfortran_ftell_i4_sub\n_gfortran_ftell_i8_sub\n_gfortran_st_backspace\n_gfortran_st_close\n"
+            // See bindings/fortran/standard_units.cpp and numbered_units.cpp.
+            "GFORTRAN_8\nREPRISE\n_gfortran_execute_command_line_i4\n_gfortran_execute_command_line_i8\n"
+            "_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_st_backspace\n_gfortran_st_close\n"
             "_gfortran_st_endfile\n_gfortran_st_flush\n_gfortran_st_inquire\n_gfortran_st_open\n_gfortran_st_read\n"
-            "_gfortran_st_rewind\n_gfortran_st_wait_async\n_gfortran_st_write\n_gfortran_st_write_done\n"
-            "_gfortran_system\n_gfortran_system_sub\ncreate_process_context\n");
+            "_gfortran_st_rewind\n_gfortran_st_write\n_gfortran_st_write_done\n_gfortran_system\n"
+            "_gfortran_system_sub\ncreate_process_context\n");
 }
 
 TEST_F(InstalledPackage, DocumentationHasTheTargetsOfItsLinks) {

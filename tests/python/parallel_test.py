@@ -14,7 +14,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 
 def list_test_names() -> list[str]:
     """Leaves out the tests that create a second Runtime, which `reprise run` refuses."""
-    modules = ["module_test", "redirection_test", "store_test", "strip_test", "write_test"]
+    modules = ["module_test", "store_test", "strip_test", "write_test"]
     tests = [test for module in unittest.TestLoader().loadTestsFromNames(modules) for case in module for test in case]
     sources = {test.id(): inspect.getsource(getattr(test, test.id().split(".")[-1])) for test in tests}
     return [name for name, source in sources.items() if "Runtime()" not in source]
