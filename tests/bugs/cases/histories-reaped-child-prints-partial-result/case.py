@@ -1,4 +1,4 @@
-"""Bug: A pipeline prints a partial result while the script has reaped its killed command, and has not yet reported that.
+"""Bug: A pipeline prints a partial result after the script has reaped its killed command, but before it reports that.
 
 Trigger: Rank 0's `sleep` in `./model; (sleep 3; echo data) | wc -l` is killed with its subshell, and strace delays the
 return of the script's wait, as a busy machine can.
