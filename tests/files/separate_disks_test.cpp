@@ -421,8 +421,12 @@ TEST_F(SeparateDisksTest, AFormerCoordinatorRepeatsAListingThatItsJournalLacks) 
 
 TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsAnInputThatItsJournalHasUnderAnotherLink) {
   run_shell("for index in 0 1 2; do echo old > $index/a; ln $index/a $index/b; done");
-  const Arguments actions{"sh:cat b > copy; echo 1 >> a", "checkpoint:", gate,
-                          "sh:echo new > c; mv c b",      "checkpoint:", gate + "-2"};
+  const Arguments actions{"sh:cat b > copy; (cat a; echo 1) > t; mv t a",
+                          "checkpoint:",
+                          gate,
+                          "sh:echo new > c; mv c b",
+                          "checkpoint:",
+                          gate + "-2"};
   ASSERT_NO_FATAL_FAILURE(restart_coordinator_between_gates(actions));
   ASSERT_TRUE(wait_until([&] { return !run_shell("grep -rx new 0/run/node-0/private-files").empty(); }));
   machines.erase(exists(directory / "1/copy") ? 1 : 2);
