@@ -1,0 +1,47 @@
+# The duration of `.ci/run`
+
+## Problem
+
+A run took 32 to 38 minutes on 32 cores, so it was rarely repeated, and three of five submissions were refused. The last refusal had four failures in the
+thread sanitizer's tests at once, one of them a two-byte write to `/tmp`. That fits a full disk, but the message had no reason, so it is unconfirmed.
+
+The stages ran one after another, and each of 850 bug cases reserved four cores. The limit is the CPU time: 15 minutes on 32 cores are 28,800 s.
+Our first estimate for all stages was 26,600 s, so overlapping them was not enough. docs/testing.md has today's times.
+
+All figures below are single measurements on a machine that other builds and tests kept busy. CPU times there vary by about 15%.
+
+## Options
+
+| Option | Gain | Kept |
+| --- | --- | --- |
+| One core for each bug case instead of four | They use 0.27 cores on average: 2,234 s of CPU in 8,336 s. About 17 minutes become 4 | Yes |
+| The sanitizer builds, conda-forge's build and clang-tidy at idle priority, beside the tests | They fill the 60% of the cores that the tests leave idle | Yes |
+| clang-tidy 22 instead of 14. It does not match inside system headers | Three files: 12.1, 13.6 and 13.9 s become 5.9, 6.8 and 4.9 s | Yes |
+| clang-tidy on one translation unit for each directory of `src` | 2,917 s become 1,597 s. `misc-unused-using-decls` no longer sees `src` | Yes |
+| The same unity build for the test of FetchContent | 1,698 s become 505 s | Yes |
+| The same for the sanitizers | The thread sanitizer's build: 2,264 s, with precompiled headers, become 1,507 s. Ten names had to change | Yes |
+| The same for conda-forge's compiler | Not measured. It would hide a missing `#include`, and that build found one on the same day | No |
+| The same for the release build | Not measured. The tests would no longer run the code that users get | No |
+| Precompiled headers | 11 to 26% on six large files, 150 MB for each header, and no compiler cache. With them GCC 12 reports `-Warray-bounds` inside `std::string`, which is an error here | No. Commit d4373046 has them |
+| `-Og` instead of `-O1` for AddressSanitizer | Two files: 21.8 and 21.1 s become 15.6 and 13.6 s | Yes |
+| `-Og` for the thread sanitizer | 8% of the build, and its tests are the slowest | No |
+| `-O0` for either | The same build time as `-Og` | No |
+| `asan-instrumentation-with-call-threshold=0`; a larger `ggc-min-heapsize`; clang 22 | 18%, with slower tests; 5 to 9%, for a quarter more memory; 17% | No |
+| Compiling the shared programs of the cases once | About 250 compilations of 2 to 3 s | Yes |
+| The longest tests first, and the two sanitizers' tests at the same time | One after the other they took 198 and 117 s, each with a tail of 100 s from two fuzz tests | Yes |
+
+clang-tidy 22 has 46 checks that 14 lacks in our groups. Those that fired, mostly on style, are off. So is `performance-inefficient-vector-operation`, which 14 ran
+too: 22 reports over 15 more loops. The findings of the other old checks were fixed.
+
+## Wrong guesses
+
+- We expected parsing to dominate, and precompiled headers to save a third. Parsing is 35 to 55% of a file, but most of that instantiates templates,
+  which GCC repeats after a precompiled header. The unity build shares them.
+- We counted the builds in the Makefile, and missed that one test builds the whole library again.
+- An idle priority starves a stage completely while other work runs at any nice value. Only builds get it: the programs that the toolchain's stage runs have timeouts.
+
+## Leftovers of tests
+
+`isolate_test` first reported every entry of a test's directory and of its `/dev/shm`. That failed 11 of 2,590 tests. Ten had left the `.reprise-*` link or socket
+of a run, and in one a killed run had written into a `TemporaryDirectory` during its removal. Both depend on the moment of a kill, so they would make tests
+fail now and then. The launcher removes these two kinds once all processes have ended, and reports everything else.
