@@ -94,8 +94,9 @@ void RunRecorder::handle(const cluster::RunStatus& status) {
   // The other nodes have missed the outcome of a coordinator that was cut off, and write the files again.
   if (outcome_ && outcome_->epoch != 0 && status.epoch > outcome_->epoch) outcome_.reset();
   if (status.epoch >= status_.epoch && !outcome_) status_ = status;
-  // A running epoch may have resumed from an older checkpoint.
-  if (status_.state != "running") status_.last_acknowledged_position = position;
+  // A running epoch may have resumed from an older checkpoint. Another agent's outcome may overtake the last status.
+  if (status_.state != "running" || (outcome_ && status.epoch >= status_.epoch))
+    status_.last_acknowledged_position = position;
   write_status();
 }
 

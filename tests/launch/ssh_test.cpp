@@ -105,7 +105,7 @@ TEST_F(HostFile, StopsOnSigtermAndResumesOnFewerHostsInAnotherOrder) {
   const auto first = run.wait();
   ASSERT_EQ(first.exit_status, 143) << first;
   expect_no_run_processes();
-  EXPECT_GT(read_status(run_directory)["last_acknowledged_position"], 0);
+  EXPECT_GT(read_status(run_directory)["last_acknowledged_position"], 0) << first;
 
   write_file(host_file, "wave4\nwave3\nwave2\n");
   const auto second = run_command(create_command({"--resume"}, {step_program, "2000"}));
