@@ -377,6 +377,9 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     if (changes_real_entries() && real.is_directory()) chmod(destination.path.c_str(), real.mode);
     if (is_moving_directory_) unlink(view_.journal.get_marker_path(source.path + '/').c_str());
     private_files_.rename_proxy(source.path, destination.path);
+    // The real rename replaces the destination, so no node may stage a later output there before it.
+    view_.changes.try_emplace(destination.path, FileView::Change{.kind = FileKind::directory})
+        .first->second.end_position = access.caller.position + 1;
     return remove_entry(source, access);
   }
   output_history_.prepare_link(source);
