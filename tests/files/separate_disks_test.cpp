@@ -291,6 +291,13 @@ TEST_F(SeparateDisksTest, ARepeatListsMovesAndRemovesAStore) {
   EXPECT_THAT(read_file(directory / "names"), HasSubstr("c/state/.zarray"));
 }
 
+TEST_F(SeparateDisksTest, AStoreMemberThatARepeatHasListedKeepsItsSizeInAModeChange) {
+  const Arguments actions{"save:d", "sh:ls d > names", "checkpoint:", gate, "sh:chmod 600 d/.zgroup", "size:d/.zgroup"};
+  const CommandResult result = run_and_lose_coordinator(actions);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_output(actions));
+}
+
 TEST_F(SeparateDisksTest, EveryNodeSeesAnOutputAgainAfterItsNoteHasExpired) {
   start_machines({"output:a", "loop:3", "size:a", "checkpoint:", "task:sleep 0.2"});
   const CommandResult result = wait_for_machines();

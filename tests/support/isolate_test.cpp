@@ -137,7 +137,8 @@ int run_isolated_test(char** command) {
   const int status = wait_for_child(pid);
   rusage usage{};
   getrusage(RUSAGE_CHILDREN, &usage);
-  std::cerr << "the test has used " << usage.ru_utime.tv_sec + usage.ru_stime.tv_sec << " s of CPU" << std::endl;
+  const auto cpu_seconds = usage.ru_utime.tv_sec + usage.ru_stime.tv_sec;
+  if (cpu_seconds > 0) std::cerr << "the test has used " << cpu_seconds << " s of CPU" << std::endl;
   if (const auto free_bytes = fs::space(directory.get_path()).available; status != 0 && free_bytes < full_disk_bytes) {
     std::cout << "the disk of " << directory.get_path() << " is full: " << free_bytes << " bytes are free" << std::endl;
   }
