@@ -298,6 +298,13 @@ TEST_F(SeparateDisksTest, AStoreMemberThatARepeatHasListedKeepsItsSizeInAModeCha
   EXPECT_EQ(result.standard_output, get_output(actions));
 }
 
+TEST_F(SeparateDisksTest, AStoreMemberThatARepeatHasListedTwiceHasItsSize) {
+  const Arguments actions{"save:d", "sh:ls d > names; ls d >> names", "checkpoint:", gate, "size:d/.zgroup"};
+  const CommandResult result = run_and_lose_coordinator(actions);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_output(actions));
+}
+
 TEST_F(SeparateDisksTest, EveryNodeSeesAnOutputAgainAfterItsNoteHasExpired) {
   start_machines({"output:a", "loop:3", "size:a", "checkpoint:", "task:sleep 0.2"});
   const CommandResult result = wait_for_machines();

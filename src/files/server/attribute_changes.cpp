@@ -29,6 +29,9 @@ const FileAttributes* AttributeChanges::find_first_attributes(const FileState& f
 }
 
 const std::string* AttributeChanges::find_placeholder(const FileState& file) {
+  // A listing in a fast-forward creates placeholders for the members of a store, whose records may lack attributes.
+  if (file.source == FileSource::output && file.kind == FileKind::regular && file.size != unknown_size)
+    editor_.get_private_files().update_placeholder(view_.get_content_key(file), file);
   if (!is_concerned(file)) return nullptr;
   const std::uint64_t key = view_.get_content_key(file);
   const FileAttributes* first = find_first_attributes(file);

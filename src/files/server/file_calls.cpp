@@ -748,15 +748,6 @@ std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std:
   const FileSource source = change != view_.changes.end() ? change->second.source : directory.source;
   // A task's look-up of an output shows the real file, once outputs are synchronous.
   if (source == FileSource::output && is_task(access)) return read_inode(path);
-  PrivateFiles& private_files = editor_.get_private_files();
-  // A listing may know only the name of an output, so a placeholder that it creates gets its attributes later.
-  const auto read_listed_inode = [&](const FileState& file, const auto& read_file_attributes) {
-    const std::uint64_t key = view_.get_content_key(file);
-    const bool has_placeholder = private_files.has_placeholder(key);
-    const std::uint64_t inode = read_file_attributes().inode;
-    if (!has_placeholder) private_files.invalidate_attributes(key);
-    return inode;
-  };
   try {
     const FileState file = name == "."    ? directory
                            : name == ".." ? view_.resolve_path(path, false, access)
@@ -764,12 +755,11 @@ std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std:
     if (is_direct(file) || view_.is_direct(path)) return read_inode(file.path);
     if (file.is_directory()) return read_file_id(get_descriptor_path(open_directory(file, O_PATH, access))).second;
     if (file.kind >= FileKind::special) return read_inode(reply_with_fifo(file).text);
-    return read_listed_inode(file, [&] { return read_attributes(open_unread_file(file, O_PATH, access)); });
+    return read_attributes(open_unread_file(file, O_PATH, access)).inode;
   } catch (const RetryRequest&) {
     if (source != FileSource::output || !view_.is_published_for_reader(path, access)) throw;
     const FileState file{read_attributes(path), path, source, "", path, change->second.version};
-    return read_listed_inode(
-        file, [&] { return read_attributes(private_files.get_placeholder(view_.get_content_key(file), file)); });
+    return read_attributes(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file)).inode;
   } catch (const std::system_error&) {  // The look-up would fail too.
     return 0;
   }

@@ -105,21 +105,22 @@ const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAt
     }
     const std::string location = allocate_location();
     create_placeholder(location, file);
-    placeholders_[key].location = location;
+    placeholders_[key] = {location, file};
     recent_keys_.push_back(key);
   }
   Placeholder& placeholder = placeholders_[key];
-  if (!std::exchange(placeholder.has_valid_attributes, true)) {
-    chmod(placeholder.location.c_str(), S_IRUSR | S_IWUSR);
-    create_placeholder(placeholder.location, file);
-  }
   placeholder.is_pinned |= should_pin;
   return placeholder.location;
 }
 
-void PrivateFiles::invalidate_attributes(std::uint64_t key) {
-  if (const auto entry = placeholders_.find(key); entry != placeholders_.end() && !entry->second.is_pinned)
-    entry->second.has_valid_attributes = false;
+void PrivateFiles::update_placeholder(std::uint64_t key, const FileAttributes& file) {
+  const auto entry = placeholders_.find(key);
+  if (entry == placeholders_.end()) return;
+  Placeholder& placeholder = entry->second;
+  if (placeholder.is_pinned || placeholder.is_filled || placeholder.attributes == file) return;
+  chmod(placeholder.location.c_str(), S_IRUSR | S_IWUSR);
+  create_placeholder(placeholder.location, file);
+  placeholder.attributes = file;
 }
 
 void PrivateFiles::keep_until_filled(std::uint64_t key) {
@@ -136,7 +137,6 @@ const std::string* PrivateFiles::fill_placeholder(std::uint64_t key, const FileS
   const auto entry = placeholders_.find(key);
   if (entry == placeholders_.end() || !file.is_versioned()) return nullptr;
   Placeholder& placeholder = entry->second;
-  if (!placeholder.has_valid_attributes) get_placeholder(key, file);
   if (!placeholder.is_filled) {
     const FileAttributes attributes = read_attributes(placeholder.location);
     const Descriptor content = open_location(file, O_RDONLY);

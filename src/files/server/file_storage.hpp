@@ -39,8 +39,8 @@ class PrivateFiles {
   /// Stands for `file` until its content is read. `cp`, for one, needs the same inode from stat() and from open().
   /// `key` is its content key. Only the most recent placeholders are kept, besides the pinned ones.
   const std::string& get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin = false);
-  /// Unless it is pinned, the placeholder of `key` keeps its inode but takes the attributes of its next use.
-  void invalidate_attributes(std::uint64_t key);
+  /// Gives the placeholder of `key` the attributes of `file`, unless it is pinned or filled. Its inode stays.
+  void update_placeholder(std::uint64_t key, const FileAttributes& file);
   /// The program has a descriptor of the placeholder, if `key` has one, and may read from it.
   void keep_until_filled(std::uint64_t key);
   [[nodiscard]] bool has_placeholder(std::uint64_t key) const { return placeholders_.contains(key); }
@@ -59,7 +59,7 @@ class PrivateFiles {
  private:
   struct Placeholder {
     std::string location;
-    bool has_valid_attributes = true;
+    FileAttributes attributes;  ///< At its creation or its last update.
     bool is_filled = false;
     bool is_pinned = false;
     bool is_awaited = false;  ///< See keep_until_filled().
