@@ -417,10 +417,7 @@ class Collector {
       call_concurrently(output::count_pieces(record), [&](std::size_t index) {
         output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
       });
-      if (record.is_directory()) {
-        output::set_recorded_time(record, staging_path);
-        output::sync_all_members(disk_, staging_path);
-      }
+      if (record.is_directory()) output::sync_all_members(disk_, staging_path);
       set_program_modes(record, staging_path);
       if (!record.is_directory() && !record.program_modes.empty()) output::mark_explicit_mode(disk_, staging_path);
       if (creation_notes_) creation_notes_->note_output(target, staging_path, record.position);

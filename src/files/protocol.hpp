@@ -187,7 +187,6 @@ enum class Operation : std::uint8_t {
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
   get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().
-  find_output_time,           ///< From any node. `value` is the position of a task. See TaskOutputs.
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
   // From the same service. See CheckpointOutputs.

@@ -238,15 +238,15 @@ bool CheckpointOutputs::is_published_by_run(const std::string& path) {
 void CheckpointOutputs::keep_output(const std::string& path, const std::string& replacement,
                                     const std::function<bool(CheckpointKey)>& is_concerned) try {
   const bool is_output = is_published_by_run(path);
-  // After skipped launches, a checkpoint has the original or no file. Under `local`, another machine may have one.
   const auto usage = view_.usages.find(path);
-  const std::uint64_t min_position =
-      usage != view_.usages.end() ? usage->second.first_predicated_version : max_position;
-  if (!is_output && (min_position == max_position || view_.options.are_outputs_local)) return;
+  // After skipped launches, a checkpoint has the original or no file. Under `local`, another machine may have one.
+  if (!is_output &&
+      (usage == view_.usages.end() || !usage->second.has_predicated_output || view_.options.are_outputs_local))
+    return;
   std::vector<CheckpointKey> checkpoints = list_checkpoints();
   std::erase_if(checkpoints, [&](CheckpointKey checkpoint) {
     return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) ||
-           (is_output ? is_created_after(checkpoint, path) : checkpoint.position < min_position);
+           (is_output ? is_created_after(checkpoint, path) : checkpoint.position < usage->second.first_output_version);
   });
   const bool is_absent = !read_attributes(path).exists();
   if (checkpoints.empty() || (!is_absent && have_equal_trees(path, replacement))) return;
@@ -436,7 +436,7 @@ void CheckpointOutputs::add_forgotten_outputs() {
   if (!is_from_other_machine(get_start())) return;
   for (const auto& [path, change] : view_.changes) {
     if (change.source == FileSource::output && change.first_path == path &&
-        change.version <= view_.role.start_position && view_.usages[path].first_predicated_version == max_position &&
+        change.version <= view_.role.start_position && !view_.usages[path].has_predicated_output &&
         !read_attributes(path).exists())
       add_missing_output(path, unknown_size, 0);
   }

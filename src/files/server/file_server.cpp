@@ -497,7 +497,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
-      outputs_.set_published_position(caller.position);
+      view_.published_position = caller.position;
       return {};
     case Operation::report_stalled_task:
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
@@ -799,9 +799,6 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
-    case Operation::find_output_time:
-      return {.value = static_cast<std::uint64_t>(
-                  outputs_.find_output_time(request.paths[0], request.value, request.waited_milliseconds))};
     case Operation::get_point_path:
       return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:
@@ -897,7 +894,7 @@ FileReply FileServer::start_execution(const Request& request) try {
   view_.role.is_executing = true;
   calls_.get_fifos().serve_fifos();
   // The waits of a fast-forward do not cover the outputs that this epoch restores.
-  outputs_.set_published_position(view_.role.are_outputs_synchronous ? request.caller.position : 0);
+  view_.published_position = view_.role.are_outputs_synchronous ? request.caller.position : 0;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;

@@ -339,10 +339,9 @@ void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, cons
 bool FileView::is_created_later(const FileState& file) {
   const std::string& path = file.first_path;
   // What seems to be a member of a store may be an output inside it.
-  if (file.source != FileSource::original && changes.contains(file.path))
-    return is_local_output_of_other_branch(*this, file);
+  if (file.source != FileSource::original && changes.contains(file.path)) return false;
   return (file.source == FileSource::original &&
-          (journal.read_note(get_note_name("absent", path)) >= skipped_position || is_later_directory(*this, path))) ||
+          journal.read_note(get_note_name("absent", path)) >= skipped_position) ||
          created_outputs.is_of_other_branch(path) || is_later_local_output(*this, path);
 }
 
@@ -632,7 +631,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory || is_store_part(*this, path) ||
-        is_later_entry(*this, path)) {
+        is_later_entry(*this, path, kind)) {
       kind = FileKind::absent;
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;
@@ -640,8 +639,9 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
                (!role.is_executing && records.was_absent(path, access.caller.position)) ||
                created_outputs.is_of_other_branch(path)) {
       // Only the program can wait for an unpublished output.
-      const auto declared_kind = access.caller.scope != Scope::program ? find_output_kind(path, access) : std::nullopt;
-      kind = declared_kind ? *declared_kind : resolve_entry(directory, name, access).kind;
+      const FileKind declared_kind =
+          access.caller.scope != Scope::program ? find_output_kind(path, access) : FileKind::absent;
+      kind = declared_kind != FileKind::absent ? declared_kind : resolve_entry(directory, name, access).kind;
     }
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
@@ -665,27 +665,23 @@ bool FileView::is_published_for_reader(const std::string& path, const Access& ac
   return find_kept_version({{}, path, FileSource::output, "", path, output.version}) == nullptr;
 }
 
-std::optional<FileKind> FileView::find_output_kind(const std::string& path, const Access& access) const {
+FileKind FileView::find_output_kind(const std::string& path, const Access& access) const {
   const TaskState* state = find_task_state(path, access);
   const auto change = changes.find(path);
-  if (state == nullptr && change == changes.end()) return std::nullopt;
-  const auto describe = [](const auto& file) {
-    return std::tuple(file.source, file.kind, file.version, file.first_path);
-  };
-  const auto [source, kind, version, first_path] = state != nullptr ? describe(state->file) : describe(change->second);
-  if (source != FileSource::output || kind == FileKind::absent) return std::nullopt;
+  if (state == nullptr && change == changes.end()) return FileKind::absent;
+  const auto [source, kind, version] =
+      state != nullptr ? std::tuple(state->file.source, state->file.kind, state->file.version)
+                       : std::tuple(change->second.source, change->second.kind, change->second.version);
+  if (source != FileSource::output) return FileKind::absent;
   if (access.caller.scope != Scope::task) return kind;
-  if (access.caller.is_internal) return std::nullopt;
-  const auto usage = usages.find(path);
-  const bool may_be_skipped =
-      first_path == path && usage != usages.end() && version >= usage->second.first_predicated_version;
-  if (!role.are_outputs_synchronous) return may_be_skipped ? std::nullopt : std::optional(kind);
+  if (access.caller.is_internal) return FileKind::absent;
   // A look-up would stop the run on a machine that lacks the file, although the task may want only other entries.
-  if (options.are_outputs_local || !has_separate_directory(version)) return std::nullopt;
-  if (!may_be_skipped) return kind;
-  const auto note = options.writer_notes->find_note(get_note_name(predicated_note_kind, path), role.epoch);
-  if (!note || note->at(0) != version) throw RetryRequest{};
-  return note->at(1).get<FileKind>();
+  if (role.are_outputs_synchronous)
+    return !options.are_outputs_local && has_separate_directory(version) ? kind : FileKind::absent;
+  if (options.are_outputs_local && options.writer_notes != nullptr) return kind;
+  // Only the real file shows whether a task was skipped.
+  const auto usage = usages.find(path);
+  return usage != usages.end() && usage->second.has_predicated_output ? FileKind::absent : kind;
 }
 
 void FileView::add_task_inputs(const std::string& directory) {

@@ -45,8 +45,6 @@ struct Access {
 };
 
 inline constexpr Access internal_access{{Scope::runtime}};
-/// The WriterNotes of this kind have the version and the FileKind of a path after its last launch.
-inline constexpr const char* predicated_note_kind = "predicated";
 inline constexpr const char* bytecode_cache_name = "__pycache__";
 
 /// Identifies an original within its file system.
@@ -78,16 +76,16 @@ class FileView {
     std::optional<FileAttributes> original_attributes;
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
     std::uint64_t listing_count = 0;
-    std::uint64_t output_version = 0;                       ///< Of the latest output with this path.
-    std::uint64_t first_output_version = 0;                 ///< Of the first one.
-    std::uint64_t first_predicated_version = max_position;  ///< From there on, the output may be missing.
-    std::uint64_t output_task_position = 0;                 ///< Of the point of that launch which writes the path.
+    std::uint64_t output_version = 0;                ///< Of the latest output with this path.
+    std::uint64_t first_output_version = 0;          ///< Of the first one.
+    std::uint64_t output_task_position = 0;          ///< Of the point of that launch which writes the path.
     std::uint64_t linked_version = 0;                ///< Of the latest output whose path follows this symbolic link.
     std::uint64_t creation_position = max_position;  ///< Where the program has first created the path.
     bool is_first_output = false;  ///< Nothing had this path before that output, so a real file there is published.
-    bool is_output_predicated = false;  ///< The task of that output may have been skipped.
-    bool holds_outputs = false;         ///< The directory may be one that a task has created for its output.
-    bool was_directory = false;         ///< The real path has been one.
+    bool is_output_predicated = false;   ///< The task of that output may have been skipped.
+    bool has_predicated_output = false;  ///< An output with this path may be missing for that reason.
+    bool holds_outputs = false;          ///< The directory may be one that a task has created for its output.
+    bool was_directory = false;          ///< The real path has been one.
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;
@@ -200,8 +198,8 @@ class FileView {
   [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
   /// Returns null unless the caller is a task, and the program has changed `path` since its launch.
   [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;
-  /// The kind that a launch has given to `path`. Returns nothing if the path must be resolved instead.
-  [[nodiscard]] std::optional<FileKind> find_output_kind(const std::string& path, const Access& access) const;
+  /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
+  [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
   [[nodiscard]] bool holds_outputs(const std::string& directory) const;
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this

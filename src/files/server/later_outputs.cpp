@@ -18,6 +18,15 @@ Path get_creation_link(FileView& view, const std::string& path) {
   return view.journal.get_output_directory() / "local-creations" / view.get_note_name("path", path);
 }
 
+// A look-up still finds the directory, since the program may rely on it as on one that the user has created.
+bool is_later_directory(FileView& view, const std::string& path) {
+  const auto usage = view.usages.find(path);
+  if (usage != view.usages.end() && (usage->second.holds_outputs || usage->second.is_observed)) return false;
+  if (!view.journal.read_note(view.get_note_name(directory_note_kind, path))) return false;
+  const FileState directory = view.resolve_path(path, false, internal_access);
+  return directory.is_directory() && view.list_directory(directory, internal_access).empty();
+}
+
 /// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
 /// it gets rank 0. No writer uses its journal, so the entry is of epoch 0.
 void keep_renamed_original(FileView& view, const std::string& path, const FileAttributes& original) {
@@ -82,16 +91,11 @@ void note_output_directories(FileView& view, std::string directory) {
   }
 }
 
-bool is_later_directory(FileView& view, const std::string& path) {
-  const FileView::Usage& usage = view.usages[path];
-  return view.skipped_position == 0 && !usage.holds_outputs && !usage.was_directory &&
-         view.journal.read_note(view.get_note_name(directory_note_kind, path)) &&
-         view.list_directory({{FileKind::directory}, path, FileSource::original, path, path}, internal_access).empty();
-}
-
-bool is_later_entry(FileView& view, const std::string& path) {
-  return !view.changes.contains(path) && is_later_local_output(view, path) &&
-         !view.resolve_path(path, false, internal_access).exists();
+bool is_later_entry(FileView& view, const std::string& path, FileKind kind) {
+  if (view.changes.contains(path)) return false;
+  if (is_later_local_output(view, path)) return !view.resolve_path(path, false, internal_access).exists();
+  if (view.skipped_position != 0) return false;
+  return (kind == FileKind::directory || kind == FileKind::absent) && is_later_directory(view, path);
 }
 
 }  // namespace reprise::files

@@ -70,15 +70,6 @@ bool has_local_version(FileView& view, const FileState& file, std::uint64_t posi
   });
 }
 
-bool is_local_output_of_other_branch(FileView& view, const FileState& file) {
-  if (!view.options.are_outputs_local || file.version < view.usages[file.first_path].first_predicated_version)
-    return false;
-  const std::vector<LocalPublication> publications = read_publications(get_link(view, file.first_path));
-  if (publications.empty() || publications.front().epoch == view.role.epoch) return false;
-  const auto [position, epoch, hash] = publications.front();
-  return position >= view.role.start_position || view.records.is_of_other_branch(position, epoch);
-}
-
 void require_final_output(FileView& view, const FileState& file) {
   if (view.options.writer_notes == nullptr) return;
   const std::string& path = file.first_path;

@@ -13,8 +13,6 @@ void note_local_output(FileView& view, const std::string& path, std::uint64_t po
 bool is_in_local_directory(FileView& view, const std::string& path);
 /// Whether the real file of the output `file` is the one that the task at `position` must see.
 bool has_local_version(FileView& view, const FileState& file, std::uint64_t position);
-/// Whether the task of the output `file` may have been skipped, and the real file is from outside this history.
-bool is_local_output_of_other_branch(FileView& view, const FileState& file);
 /// The writer uses the output `file` after its runtime has ended. Unless this machine has that version, this notes it
 /// for find_final_outputs() and throws RestartError.
 void require_final_output(FileView& view, const FileState& file);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "files/server/leftover_files.hpp"
-#include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
 namespace {
@@ -16,10 +15,6 @@ std::string format_point_path(std::string path, std::uint64_t point_count, std::
   if (const std::size_t offset = path.find("{}"); point_count != 0 && offset != std::string::npos)
     path.replace(offset, 2, std::to_string(point));
   return path;
-}
-
-std::string get_time_note_name(std::uint64_t position) {
-  return fmt::format("{}time-{}", output_note_prefix, position);
 }
 
 bool has_task_inputs_below(FileView& view, const std::string& directory) {
@@ -109,7 +104,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     add_declared_outputs();
     add_output(output, view_.role.is_writer());
   }
-  if (view_.role.is_writer() || (view_.role.is_executing && view_.options.are_outputs_local)) add_launch_time(output);
+  if (view_.role.is_writer()) add_launch_time(output);
   // A fast-forward may end between the declaration of an output and its launch.
   if (!editor_.has_created_symlink() || (!view_.role.is_executing && output.position < view_.role.start_position))
     return "";
@@ -136,37 +131,14 @@ void TaskOutputs::add_launch_time(const OutputDeclaration& output) {
   if (launch_times_.size() == max_launch_time_count) launch_times_.pop_front();
   launch_times_.push_back({output.position, output.position + std::max<std::uint64_t>(output.point_count, 1),
                            get_coarse_file_time(), get_file_time()});
-  if (view_.role.is_writer() && view_.options.are_outputs_local && view_.options.writer_notes != nullptr) {
-    view_.options.writer_notes->publish_note(get_time_note_name(output.position), view_.role.epoch,
-                                             launch_times_.back().time, {launch_times_.back().end_position, {}});
-  }
-}
-
-const TaskOutputs::LaunchTime* TaskOutputs::find_launch(std::uint64_t position) const {
-  const auto launch = std::ranges::upper_bound(launch_times_, position, {}, &LaunchTime::end_position);
-  return launch == launch_times_.end() || launch->position > position ? nullptr : &*launch;
-}
-
-std::int64_t TaskOutputs::find_output_time(const std::string& staging_path, std::uint64_t position,
-                                           std::uint64_t waited_milliseconds) const {
-  if (const std::int64_t time = read_modification_time(staging_path);
-      !staging_path.empty() && (is_backdated(staging_path, time) || time > read_change_time(staging_path)))
-    return time;
-  const LaunchTime* launch = find_launch(position);
-  if (launch == nullptr || !view_.role.is_executing) return 0;
-  if (view_.role.is_writer()) return launch->time;
-  if (!view_.options.are_outputs_local || view_.options.writer_notes == nullptr) return 0;
-  const auto note = view_.options.writer_notes->find_note(get_time_note_name(launch->position), view_.role.epoch);
-  if (!note && waited_milliseconds < progress_timeout_milliseconds) throw RetryRequest{};
-  return note.value_or(0);
 }
 
 void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t position) const {
-  const LaunchTime* launch = find_launch(position);
-  if (launch == nullptr) return;
+  const auto launch = std::ranges::upper_bound(launch_times_, position, {}, &LaunchTime::end_position);
+  if (launch == launch_times_.end() || launch->position > position) return;
   const std::int64_t write_time = read_modification_time(staging_path);
   // Another node may have run the task before rank 0 has reached its launch.
-  const bool may_advance = write_time == launch->time || !is_backdated(staging_path, write_time);
+  const bool may_advance = !is_backdated(staging_path, write_time);
   // The status change shows the clock of the file system, which on another machine may differ from this one's.
   const std::int64_t min_change_time = get_coarse_file_time();
   const std::int64_t start_time = get_file_time();
@@ -308,19 +280,6 @@ void TaskOutputs::add_declared_outputs() {
   for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
 }
 
-void TaskOutputs::set_published_position(std::uint64_t position) {
-  view_.published_position = position;
-  if (!view_.role.is_writer() || !view_.role.are_outputs_synchronous || view_.options.are_outputs_local) return;
-  add_declared_outputs();
-  std::erase_if(unannounced_paths_, [&](const std::string& path) {
-    const std::uint64_t version = view_.usages[path].output_version;
-    if (version > position) return false;
-    view_.options.writer_notes->publish_note(view_.get_note_name(predicated_note_kind, path), view_.role.epoch,
-                                             {version, read_attributes(path).kind});
-    return true;
-  });
-}
-
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!view_.role.has_rank_zero) return;
@@ -416,10 +375,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (auto& attributes = view_.usages[file.path].original_attributes; is_original && !file.exists() && !attributes)
       attributes = FileAttributes{};
     const std::uint64_t first_version = view_.usages[file.path].first_output_version;
-    const std::uint64_t predicated_version = std::min(view_.usages[file.path].first_predicated_version,
-                                                      output.is_predicated ? output.position + 1 : max_position);
-    if (predicated_version != max_position && view_.options.writer_notes != nullptr)
-      unannounced_paths_.insert(file.path);
+    const bool has_predicated_output = view_.usages[file.path].has_predicated_output || output.is_predicated;
     // The program may have used the original before an earlier launch, or moved it with its directory.
     const bool needs_original = is_used || is_noticeable || !is_original;
     view_.usages[file.path] = {needs_original ? view_.usages[file.path].original_attributes : std::nullopt, {}};
@@ -428,7 +384,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     view_.usages[file.path].output_task_position =
         output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
     view_.usages[file.path].is_output_predicated = output.is_predicated;
-    view_.usages[file.path].first_predicated_version = predicated_version;
+    view_.usages[file.path].has_predicated_output = has_predicated_output;
     view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());

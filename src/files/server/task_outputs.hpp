@@ -24,13 +24,6 @@ class TaskOutputs {
   /// Gives the staged output of the task at `position` the time of its launch, so that the modification times of files
   /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
   void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
-  /// The time that the task at `position` has set on `staging_path`, which may be empty. Otherwise that of its launch
-  /// on rank 0, or 0 if only rank 0 needs that. Throws RetryRequest until the note of rank 0 has arrived.
-  [[nodiscard]] std::int64_t find_output_time(const std::string& staging_path, std::uint64_t position,
-                                              std::uint64_t waited_milliseconds) const;
-  /// The outputs before `position` are published. With synchronous outputs, the writer tells the other machines what
-  /// the predicated launches have left, for the listings of their tasks.
-  void set_published_position(std::uint64_t position);
   /// For rank 0, before the output of the task at `position` gets `path`. Keeps an original store there if a task of
   /// any node or epoch has read it, which is not known at the launch, or if a task of another machine may have.
   void keep_store_of_tasks(const std::string& path, std::uint64_t position, bool may_have_readers_elsewhere);
@@ -76,7 +69,6 @@ class TaskOutputs {
   /// later delivery would replace the directory in which the task stages its file.
   void fetch_enclosing_stores(const std::string& path);
   void add_launch_time(const OutputDeclaration& output);
-  [[nodiscard]] const LaunchTime* find_launch(std::uint64_t position) const;
   /// Whether the view may know the path of any point of an index launch.
   bool has_used_point(const OutputDeclaration& output);
   /// Adds the missing directories above `path`, which the task of `output` creates, to the view.
@@ -91,9 +83,8 @@ class TaskOutputs {
   std::vector<OutputDeclaration> declared_outputs_;
   /// The originals that the program has read before it became the writer, each with the position of its output.
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
-  std::set<std::string> store_paths_;        ///< Of the stores that this process has declared while it executed.
-  std::deque<LaunchTime> launch_times_;      ///< Of the latest launches with outputs, by position.
-  std::set<std::string> unannounced_paths_;  ///< See set_published_position().
+  std::set<std::string> store_paths_;    ///< Of the stores that this process has declared while it executed.
+  std::deque<LaunchTime> launch_times_;  ///< Of the writer's latest launches with outputs, by position.
   bool is_journal_private_ = false;
 };
 
