@@ -23,9 +23,11 @@ def list_test_names() -> list[str]:
 def run_test(name: str) -> subprocess.CompletedProcess[str]:
     module_path = f"{SOURCE_DIRECTORY}:{os.environ['PYTHONPATH']}"
     variables = {**os.environ, "HAS_SEVERAL_WORKERS": "1", "PYTHONPATH": module_path}
+    # zarr 3 reads a store in a thread, which would otherwise restart the program with other temporary paths.
+    options = ["--nodes=1", "--workers=3", "--standby=off", "--option", "are_outputs_synchronous=true"]
     with tempfile.TemporaryDirectory() as directory:
         return subprocess.run(
-            ["reprise", "run", "--nodes=1", "--workers=3", "--standby=off", f"--run-directory={directory}/run", "--",
+            ["reprise", "run", *options, f"--run-directory={directory}/run", "--",
              sys.executable, "-B", "-m", "unittest", name],
             cwd=directory, env=variables, capture_output=True, text=True, check=False)
 

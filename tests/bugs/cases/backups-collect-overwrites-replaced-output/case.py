@@ -25,6 +25,9 @@ def check_collect(scenario: Scenario) -> Verdict:
         (case / "out").mkdir(exist_ok=True)
         (case / "out/latest.txt").write_bytes(content)
         require(scenario.run_reprise("collect", "--run-directory", "run", cwd=case).status == 0, "collect failed")
+        # It leaves the path alone if the run has delivered that output before the checkpoint.
+        if (case / "out/latest.txt").read_bytes() == content:
+            (case / "out/latest.txt").rename(case / f"unreplaced-{contents.index(content)}.txt")
     existing_contents = list(read_tree(case).values())
     lost_contents = [content for content in contents if content not in existing_contents]
     return not lost_contents, "both files in the case", f"lost: {lost_contents}"
