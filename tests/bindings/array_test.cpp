@@ -33,6 +33,7 @@ TEST(FortranArrays, ArgumentsAfterAnAbsentOneKeepTheirIndex) {
 
 TEST(FortranArrays, LaunchTakesComponentsSectionsAndAssociateNames) {
   const RunResult result = run_scenario("launch_arrays");
+  EXPECT_EQ(result.exit_status, gfortran_version == 13 ? 1 : 0) << result;
   const std::string plain_rows = "4 8 12\n12\n10 12 2 4\n10 12\n22 24 26\n";
   if (gfortran_version == 13) {
     EXPECT_EQ(result.standard_output, plain_rows) << result;

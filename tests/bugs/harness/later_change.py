@@ -22,7 +22,8 @@ def check_changing_input(scenario: Scenario, kind: str, should_wait: bool) -> Ve
     expected_output = "1 2 3 4 5 6\n"
     command = [PYTHON, scenario.copy_source("changing_input.py"), kind, *(["wait"] if should_wait else [])]
     process = scenario.complete_run("--nodes 2 --workers 3", command, scenario.create_directory(kind))
-    is_right = process.result == (0, expected_output)
+    # The change to synchronous launches costs one restart.
+    is_right = process.result == (0, expected_output) and "epoch 3" not in process.error
     return is_right, f"{expected_output!r} for {kind}", process.describe_result()
 
 

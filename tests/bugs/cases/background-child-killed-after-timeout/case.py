@@ -18,7 +18,8 @@ def check_archive(scenario: Scenario) -> Verdict:
     if scenario.is_control:
         return (process.status, content) == (0, "done\n"), "status 0 and archive.txt", actual
     is_reported = "background processes have not finished" in process.error and "sleep (pid" in process.error
-    return process.status == 1 and is_reported, "status 1 and an error that names the child", actual
+    is_stopped = process.status == 1 and is_reported and not (directory / "archive.txt").exists()
+    return is_stopped, "status 1, an error that names the child, and no archive.txt", actual
 
 
 run_scenario(check_archive)
