@@ -64,3 +64,13 @@ Tracing all file calls of stress-many-continued-files took 32 s instead of 9 s.
 
 **Kept.** exits-early-exit-waits-30-seconds and files-former-coordinator-stalls detect a timer of 30 s by limits of 20 and 13 s, and have no operation to count.
 The `engine-*-delays-stop` cases spend most of their time in the stop that they test. Their sleeps, like most others in the cases, are the timing of the fault.
+
+## Failures in full runs after these fixes
+
+| Test | Rate under load | Cause |
+| --- | --- | --- |
+| `HostFile.StopsOnSigtermAndResumesOnFewerHostsInAnotherOrder` | 15 of 62; 0 of 32 with the fix | Another agent's outcome overtook the coordinator's last status, and the launcher then ignored its position. We first suspected a timeout that gave up the checkpoint |
+| histories-killed-later-pipeline-prints-partial-result | 1 of 3 runs of the suite | A real wrong answer: the script had reaped a killed command and not yet reported it |
+| `SeparateDisksTest.ARepeatListsMovesAndRemovesAStore` | Every run, although we took it for a race | A listing created a placeholder of size 0. The first fix covered only one listing |
+| The store tests of `parallel_test.py` with zarr 3 | 3 failures in two stages of one run | Its reading thread restarted a program whose paths are random |
+| backups-collect-overwrites-replaced-output | 1 of 33 | The case overwrote the file itself; see [open-rows-on-outputs.md](open-rows-on-outputs.md) |
