@@ -83,9 +83,9 @@ int read_character(std::FILE* stream) {
 }
 
 /// The same for a version of vfscanf(), whose symbol depends on the caller's language standard.
-template <SymbolName Name>
-int scan_stream(std::FILE* stream, const char* format, va_list arguments) {
-  using Function = int (*)(std::FILE*, const char*, va_list);
+template <SymbolName Name, class Character>
+int scan_stream(std::FILE* stream, const Character* format, va_list arguments) {
+  using Function = int (*)(std::FILE*, const Character*, va_list);
   return read_stream(stream, reinterpret_cast<Function>(NextSymbol<Name>::get_address()), stream, format, arguments);
 }
 
@@ -248,14 +248,14 @@ int __overflow(FILE* stream, int character) {
 
 // A stream reads through calls that cannot be interposed, and its process may wait for another on a pipe's stream.
 char* fgets(char* line, int size, FILE* stream) { return read_stream(stream, REPRISE_NEXT(fgets), line, size, stream); }
-char* __fgets_chk(char* line, size_t buffer_size, int size, FILE* stream) {
-  return read_stream(stream, REPRISE_NEXT(__fgets_chk), line, buffer_size, size, stream);
-}
 size_t fread(void* items, size_t item_size, size_t item_count, FILE* stream) {
   return read_stream(stream, REPRISE_NEXT(fread), items, item_size, item_count, stream);
 }
 size_t __fread_chk(void* items, size_t buffer_size, size_t item_size, size_t item_count, FILE* stream) {
   return read_stream(stream, REPRISE_NEXT(__fread_chk), items, buffer_size, item_size, item_count, stream);
+}
+size_t __fread_unlocked_chk(void* items, size_t buffer_size, size_t item_size, size_t item_count, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(__fread_unlocked_chk), items, buffer_size, item_size, item_count, stream);
 }
 
 ssize_t getdelim(char** line, size_t* size, int delimiter, FILE* stream) {
@@ -274,6 +274,9 @@ char* fgets_unlocked(char* line, int size, FILE* stream) {
 
 int fgetc(FILE* stream) { return read_character<"fgetc">(stream); }
 REPRISE_ALIAS(getc, fgetc);
+int reprise_get_unlocked(FILE* stream) { return read_character<"fgetc_unlocked">(stream); }
+REPRISE_ALIAS(fgetc_unlocked, reprise_get_unlocked);
+REPRISE_ALIAS(getc_unlocked, reprise_get_unlocked);
 /// The inline getc_unlocked() calls this when the buffer is empty.
 int __uflow(FILE* stream) { return read_character<"__uflow">(stream); }
 
@@ -283,23 +286,44 @@ wchar_t* fgetws(wchar_t* line, int size, FILE* stream) {
   return read_stream(stream, REPRISE_NEXT(fgetws), line, size, stream);
 }
 
-#define REPRISE_DEFINE_SCAN(prefix)                                                    \
-  int reprise_##prefix##vfscanf(FILE* stream, const char* format, va_list arguments) { \
-    return scan_stream<#prefix "vfscanf">(stream, format, arguments);                  \
-  }                                                                                    \
-  int reprise_##prefix##fscanf(FILE* stream, const char* format, ...) {                \
-    va_list arguments;                                                                 \
-    va_start(arguments, format);                                                       \
-    const int result = reprise_##prefix##vfscanf(stream, format, arguments);           \
-    va_end(arguments);                                                                 \
-    return result;                                                                     \
-  }                                                                                    \
-  REPRISE_ALIAS(prefix##vfscanf, reprise_##prefix##vfscanf);                           \
-  REPRISE_ALIAS(prefix##fscanf, reprise_##prefix##fscanf)
-REPRISE_DEFINE_SCAN();
-REPRISE_DEFINE_SCAN(__isoc99_);
+wint_t fgetwc_unlocked(FILE* stream) { return read_stream(stream, REPRISE_NEXT(fgetwc_unlocked), stream); }
+REPRISE_ALIAS(getwc_unlocked, fgetwc_unlocked);
+wchar_t* fgetws_unlocked(wchar_t* line, int size, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(fgetws_unlocked), line, size, stream);
+}
+int getw(FILE* stream) { return read_stream(stream, REPRISE_NEXT(getw), stream); }
+
+#define REPRISE_DEFINE_CHECKED_READ(name, Item)                                         \
+  Item* name(Item* line, size_t buffer_size, int size, FILE* stream) {                  \
+    using Function = Item* (*)(Item*, size_t, int, FILE*);                              \
+    const auto function = reinterpret_cast<Function>(NextSymbol<#name>::get_address()); \
+    return read_stream(stream, function, line, buffer_size, size, stream);              \
+  }
+REPRISE_DEFINE_CHECKED_READ(__fgets_chk, char)
+REPRISE_DEFINE_CHECKED_READ(__fgets_unlocked_chk, char)
+REPRISE_DEFINE_CHECKED_READ(__fgetws_chk, wchar_t)
+REPRISE_DEFINE_CHECKED_READ(__fgetws_unlocked_chk, wchar_t)
+
+#define REPRISE_DEFINE_SCAN(prefix, name, Character)                                        \
+  int reprise_##prefix##v##name(FILE* stream, const Character* format, va_list arguments) { \
+    return scan_stream<#prefix "v" #name>(stream, format, arguments);                       \
+  }                                                                                         \
+  int reprise_##prefix##name(FILE* stream, const Character* format, ...) {                  \
+    va_list arguments;                                                                      \
+    va_start(arguments, format);                                                            \
+    const int result = reprise_##prefix##v##name(stream, format, arguments);                \
+    va_end(arguments);                                                                      \
+    return result;                                                                          \
+  }                                                                                         \
+  REPRISE_ALIAS(prefix##v##name, reprise_##prefix##v##name);                                \
+  REPRISE_ALIAS(prefix##name, reprise_##prefix##name)
+REPRISE_DEFINE_SCAN(, fscanf, char);
+REPRISE_DEFINE_SCAN(, fwscanf, wchar_t);
+REPRISE_DEFINE_SCAN(__isoc99_, fscanf, char);
+REPRISE_DEFINE_SCAN(__isoc99_, fwscanf, wchar_t);
 #if __GLIBC_PREREQ(2, 38)
-REPRISE_DEFINE_SCAN(__isoc23_);
+REPRISE_DEFINE_SCAN(__isoc23_, fscanf, char);
+REPRISE_DEFINE_SCAN(__isoc23_, fwscanf, wchar_t);
 #endif
 
 size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {

@@ -22,7 +22,18 @@ def prepare_table(tile: reprise.ReadWrite) -> int:
 
 
 def read_character(tile: reprise.ReadWrite) -> int:
-    return int((LIBC.fgetwc if sys.argv[1] == "trigger" else LIBC.fgetc)(open_table()))
+    name = sys.argv[1]
+    function = LIBC[name]
+    buffer = ctypes.create_unicode_buffer(2)
+    if "scanf" in name:
+        function(open_table(), "%lc", buffer)
+    elif name.endswith("_chk"):
+        function(buffer, ctypes.c_size_t(2), 2, open_table())
+    elif "getws" in name:
+        function(buffer, 2, open_table())
+    else:
+        return int(function(open_table()))
+    return ord(buffer[0])
 
 
 runtime = reprise.Runtime()
