@@ -43,3 +43,18 @@ The gap that counts as contact is 1 m, plus the deviation of a line of longitude
 their boundary sections removed, the four ADCIRC samples still load. Of 96 random defects in them, with coordinates rounded to 6 decimals, 94 were
 refused; the other two had split a boundary edge, which conforms. `--check-mesh` on 2 million triangles took 2.2 to 2.7 s before
 and 2.1 to 2.4 s after, in three alternating runs on a busy machine, with 161 MB in both.
+
+## `Water Level` and `Speed` without a unit
+
+The API of NOAA CO-OPS uses the same titles for metric and English downloads. Reading them as metric, with a warning, gave a wind in knots 19 times the energy.
+
+| Option | Result |
+| --- | --- |
+| Refuse every such column | Exact, but a metric download no longer reads as it is saved, which the acceptance cases `coops_wind` and `late_gap` require |
+| Accept the API's layout as metric | The English download, the likeliest mistake, stays wrong |
+| **Accept the API's layout only if the values rule out English units, and refuse the rest** | Chosen |
+
+CO-OPS keeps levels in millimetres and speeds in tenths of m/s, so an English value is a rounded multiple of 0.00328 ft or 0.194 kn. That rests on published
+samples (5.6 m/s is served as 10.89 kn; levels of 3.281 and 3.402 ft), not on a statement by NOAA, so an accepted file still gets a warning. By chance, 30% of metric
+levels and 5% of metric speeds are such multiples too. A file is accepted if at least a third of its values are not. Predictions are computed, have no such
+resolution and no flag column, and are always refused.

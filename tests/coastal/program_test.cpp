@@ -76,7 +76,7 @@ TEST(CoastalProgram, InputWithWhichNothingCanHappenIsReported) {
 
 TEST(CoastalProgram, SnapshotTimeCountsFromTheFirstDateOfTheForcing) {
   const TemporaryDirectory directory;
-  write_file(directory / "gauge.csv", "Date Time, Water Level\n2024-03-01 06:00,0.1\n2024-03-01 06:06,0.2\n");
+  write_file(directory / "gauge.csv", "Date Time, Water Level (m)\n2024-03-01 06:00,0.1\n2024-03-01 06:06,0.2\n");
   ASSERT_EQ(run_coastal({"--forcing", directory / "gauge.csv", "--steps", "2", "--output-directory", directory / "out"})
                 .exit_status,
             0);
@@ -84,16 +84,34 @@ TEST(CoastalProgram, SnapshotTimeCountsFromTheFirstDateOfTheForcing) {
               HasSubstr("seconds since 2024-03-01 06:00:00"));
 }
 
-TEST(CoastalProgram, WarnsOfAWaterLevelThatMayBeInFeet) {
+TEST(CoastalProgram, RefusesAColumnThatMayHoldFeetOrKnots) {
   const TemporaryDirectory directory;
-  for (const auto& [title, is_ambiguous] :
-       {std::pair("Water Level", true), {"Prediction", true}, {"Water Level (ft)", false}, {"elevation", false}}) {
-    write_file(directory / "gauge.csv",
-               std::string("Date Time, ") + title + "\n2024-03-01 06:00,0.1\n2024-03-01 06:06,0.2\n");
-    const CommandResult result = run_coastal({"--forcing", directory / "gauge.csv", "--steps", "2"});
-    EXPECT_EQ(result.exit_status, 0) << result;
-    EXPECT_EQ(result.standard_error.find("has no unit and is read as metres") != std::string::npos, is_ambiguous)
-        << title;
+  struct Case {
+    std::string titles, first_row, second_row, override_option;  ///< The option is empty if the file is accepted.
+  };
+  const std::string level_titles = "Water Level, Sigma, O or I (for verified), F, R, L, Quality ";
+  const std::string wind_titles = "Speed, Direction, Direction, Gust, X, R ";
+  for (const Case& file : std::vector<Case>{
+           {"Water Level", "0.1", "0.2", "Water Level=Water Level (ft)"},
+           {"Prediction", "0.1", "0.2", "Prediction=Prediction (ft)"},
+           {"Speed, Direction", "7.3,64", "8.1,71", "Speed=Speed (knots)"},
+           {level_titles, "3.281,0.023,0,0,0,0,p", "3.402,0.020,0,0,0,0,p", "Water Level=Water Level (ft)"},
+           {wind_titles, "10.89,64,ENE,12.05,0,0", "14.19,71,ENE,15.75,0,0", "Speed=Speed (knots)"},
+           {level_titles, "1.000,0.007,0,0,0,0,p", "1.038,0.006,0,0,0,0,p", ""},
+           {wind_titles, "5.6,64,ENE,6.2,0,0", "7.3,71,ENE,8.1,0,0", ""},
+           {"Water Level (ft)", "0.1", "0.2", ""},
+           {"elevation", "0.1", "0.2", ""}}) {
+    write_file(directory / "gauge.csv", "Date Time, " + file.titles + "\n2024-03-01 06:00," + file.first_row +
+                                            "\n2024-03-01 06:06," + file.second_row + "\n");
+    Arguments arguments{"--forcing", directory / "gauge.csv", "--steps", "2"};
+    if (!file.override_option.empty()) {
+      const CommandResult refusal = run_coastal(arguments);
+      EXPECT_EQ(refusal.exit_status, 1) << file.titles;
+      EXPECT_THAT(refusal.standard_error, HasSubstr(file.override_option));
+      arguments.insert(arguments.end(), {"--forcing-column", file.override_option});
+    }
+    const CommandResult result = run_coastal(arguments);
+    EXPECT_EQ(result.exit_status, 0) << file.titles << result;
   }
 }
 

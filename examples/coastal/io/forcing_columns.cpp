@@ -203,11 +203,6 @@ std::string describe_unknown_columns(const std::vector<std::string>& titles) {
       fmt::join(titles, ", "), titles[0], titles.size() == 1 ? titles[0] : "*", expected_columns);
 }
 
-bool has_ambiguous_unit(const Column& column) {
-  return column.unit.empty() &&
-         contains_word("waterlevel prediction predicted preliminary verified speed", column.name);
-}
-
 std::string strip_unit(std::string text) {
   std::erase_if(text,
                 [](char character) { return std::string_view("()[]").find(character) != std::string_view::npos; });

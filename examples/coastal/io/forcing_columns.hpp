@@ -65,8 +65,6 @@ std::vector<Column> identify_columns(const std::vector<std::string>& titles,
                                      std::span<const ColumnOverride> overrides = {});
 /// Names the unknown columns `titles`, and the remedy.
 std::string describe_unknown_columns(const std::vector<std::string>& titles);
-/// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either metric or English units.
-bool has_ambiguous_unit(const Column& column);
 /// Removes the brackets and the blanks around a unit, and a placeholder such as "-".
 std::string strip_unit(std::string text);
 

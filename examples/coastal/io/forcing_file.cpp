@@ -10,6 +10,7 @@
 #include <numbers>
 #include <utility>
 
+#include "io/coops_units.hpp"
 #include "io/dates.hpp"
 #include "io/fill_values.hpp"
 #include "io/forcing_table.hpp"
@@ -181,13 +182,6 @@ class ForcingParser {
   std::vector<double> read_values(Quantity quantity, double minimum, double maximum) {
     const Column& column = *table_.find_column(quantity);
     const char* model_unit = get_model_unit(get_dimension(quantity));
-    if (has_ambiguous_unit(column)) {
-      table_.warnings.push_back(
-          fmt::format("column '{0}' has no unit and is read as {1}, but NOAA also serves it in {2}; rename it to '{0} "
-                      "({3})' or '{0} ({2})'",
-                      column.title, quantity == elevation ? "metres" : model_unit,
-                      quantity == elevation ? "feet" : "knots", model_unit));
-    }
     const double factor = get_factor(column, column.unit);
     refuse_ambiguous_points(column, maximum / factor);
     std::vector<double> values;
@@ -204,6 +198,7 @@ class ForcingParser {
       values.push_back(is_out_of_range || is_declared_fill ? missing_value : value);
     }
     if (quantity != wind_direction) remove_fill_values(values);
+    if (has_ambiguous_unit(column)) require_metric_download(table_, column, file_.titles, values);
     for (double& value : values) value *= factor;
     return values;
   }
