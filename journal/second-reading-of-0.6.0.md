@@ -20,7 +20,8 @@ layer-many-inputs-copied-at-each-open and layer-log-line-slows-launches.
 | layer-large-input-changes-while-open, layer-running-child-write-reaches-earlier-tasks | The number of restarts. The slow path justifies one | Refuse `epoch 3` |
 | pipes-task-messages-shift-held-lines | Repeated lines after `--resume-from` | Demand increasing steps |
 
-The repairs of `FortranArrays`, of the two `layer-*` cases and of background-child-killed-after-timeout were made after this reading. The others remain to be made.
+All were repaired after this reading, except `Explain` and `SeparateDisksTest`. The steps of pipes-task-messages-shift-held-lines must be consecutive within the
+branch only, since its message says that lines at the joint may repeat.
 
 Six cases that replaced a time limit by a count have not been run with their fix reverted, so their strictness is unproven:
 branches-kept-descriptor-slows-* (two), layer-growing-input-*, layer-header-update-*, layer-many-inputs-* and engine-long-task-limit-*.

@@ -245,6 +245,8 @@ TEST_F(WrapperScript, FailsAndNamesTheProcessesThatDoNotEnd) {
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, ::testing::ContainsRegex("perl .* writes .*archive"));
   EXPECT_THAT(result.standard_error, HasSubstr("bash (pid"));
+  EXPECT_EQ(read_file(directory / "archive"), "");
+  EXPECT_FALSE(std::filesystem::exists(directory / "log"));
 }
 
 }  // namespace

@@ -23,8 +23,10 @@ def list_test_names() -> list[str]:
 def run_test(name: str) -> subprocess.CompletedProcess[str]:
     module_path = f"{SOURCE_DIRECTORY}:{os.environ['PYTHONPATH']}"
     variables = {**os.environ, "HAS_SEVERAL_WORKERS": "1", "PYTHONPATH": module_path}
+    options = ["--nodes=1", "--workers=3", "--standby=off"]
     # zarr 3 reads a store in a thread, which would otherwise restart the program with other temporary paths.
-    options = ["--nodes=1", "--workers=3", "--standby=off", "--option", "are_outputs_synchronous=true"]
+    if name.startswith("store_test."):
+        options += ["--option", "are_outputs_synchronous=true"]
     with tempfile.TemporaryDirectory() as directory:
         return subprocess.run(
             ["reprise", "run", *options, f"--run-directory={directory}/run", "--",

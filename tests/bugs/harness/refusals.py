@@ -8,9 +8,12 @@ from .verdict import Verdict
 
 
 def check_directory_refusal(result: Result, previous: Result | None = None) -> Verdict:
-    """The run must print nothing further, and leave the files of the `previous` invocation as they are."""
+    """The run must print and publish nothing further, and leave the files of the `previous` invocation."""
     old_files = previous.files if previous else {}
     changed_names = [name for name, content in old_files.items() if result.files.get(name) != content]
+    # A script creates directories and these files before the program starts.
+    changed_names += [name for name, content in result.files.items() if name not in old_files
+                      and content != b"<directory>" and not name.endswith(("model.py", "solver.in", ".log"))]
     is_refused = result.status == 1 and "the program writes its outputs in " in result.error
     actual = f"status {result.status}, {result.output!r}, the changed files {changed_names}, {result.error[-300:]}"
     return is_refused and not result.output and not changed_names, "a stop that names the directories", actual

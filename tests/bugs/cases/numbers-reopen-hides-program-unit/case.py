@@ -17,7 +17,6 @@ def check_records(scenario: Scenario) -> Verdict:
     for index, options in enumerate(["--sequential", "--nodes 1 --workers 4"]):
         directory, barrier = scenario.create_directory(f"work-{index}"), scenario.create_directory(f"barrier-{index}")
         os.environ["REPRISE_DIRECT_PATHS"] = str(barrier)
-        (barrier / "open").touch()  # The task uses the program's open unit, so its launch is synchronous.
         (directory / "table.bin").write_bytes(struct.pack("2i", 1, 2))
         (directory / "depth.bin").write_bytes(struct.pack("2i", 101, 102))
         command = [program, "control" if scenario.is_control else "trigger", barrier]

@@ -1,5 +1,5 @@
 ! The program keeps table.bin open as unit 10. With `trigger`, a task repeats that OPEN, which changes nothing.
-! The argument after it is the directory of a barrier, which only makes the overlap certain.
+! The argument after it is the directory of the files that show an overlap of the task and the program.
 module table_task
   use reprise
   implicit none
@@ -8,16 +8,12 @@ contains
     open (10, file='table.bin', access='direct', recl=4, status='old', action='read')
   end subroutine
 
-  subroutine wait_for_file(name)
+  logical function has_file(name)
     character(*), intent(in) :: name
     character(256) :: directory
-    logical :: exists
     call get_command_argument(2, directory)
-    do
-      inquire (file=trim(directory)//'/'//name, exist=exists)
-      if (exists) exit
-    end do
-  end subroutine
+    inquire (file=trim(directory)//'/'//name, exist=has_file)
+  end function
 
   subroutine create_file(name)
     character(*), intent(in) :: name
@@ -36,7 +32,8 @@ contains
     if (mode == 'trigger') call open_table()
     read (10, rec=1) value
     call create_file('reached')
-    call wait_for_file('open')
+    call sleep(1)
+    call create_file('finished')
     call reprise_set_result(task, value)
   end subroutine
 end module
@@ -51,14 +48,15 @@ program print_records
   call open_table()
   call reprise_launch(reprise_define_task('read_record', read_record, reprise_int32), result=future)
   call reprise_flush_launches()
-  call wait_for_file('reached')
+  do while (.not. has_file('reached'))
+  end do
+  if (.not. has_file('finished')) error stop 'the task runs beside the program'
   do unit = 10, 99
     inquire (unit, opened=is_open)
     if (.not. is_open) exit
   end do
   open (unit, file='depth.bin', access='direct', recl=4, status='old', action='read')
   read (unit, rec=1) depth
-  call create_file('open')
   call reprise_wait(future, value)
   read (10, rec=2) value
   print '(3(a,i0))', 'unit ', unit, ', depth ', depth, ', record ', value

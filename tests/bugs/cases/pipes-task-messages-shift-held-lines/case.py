@@ -34,8 +34,9 @@ def check_output(scenario: Scenario) -> Verdict:
         return False, f"status 1, no line and '{CAUSE}'", f"status {status}: {run.read_error()}"
     name = scenario.list_checkpoints(run.run_directory)[0]["name"]
     status = run.run_to_end(["--nodes", 2, "--resume-from", name], ["bash", "-c", resumed_script])
-    is_continued = status == 0 and CAUSE in run.launcher.error and run.read_lines()[-1].startswith("step 199 ")
-    return is_continued, "the last step and a message after --resume-from", run.launcher.describe_result()
+    steps = [int(line.split()[1]) for line in run.read_lines()[len(stopped_lines):] if line.startswith("step ")]
+    is_continued = status == 0 and CAUSE in run.launcher.error and steps == list(range(steps[0], 200))
+    return is_continued, "consecutive steps up to the last, and a message after --resume-from", run.launcher.describe_result()
 
 
 run_scenario(check_output)
