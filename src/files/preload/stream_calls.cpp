@@ -89,6 +89,14 @@ int scan_stream(std::FILE* stream, const Character* format, va_list arguments) {
   return read_stream(stream, reinterpret_cast<Function>(NextSymbol<Name>::get_address()), stream, format, arguments);
 }
 
+/// The same for a version of fgets() that _FORTIFY_SOURCE calls.
+template <SymbolName Name, class Character>
+Character* read_checked_line(Character* line, std::size_t buffer_size, int size, std::FILE* stream) {
+  using Function = Character* (*)(Character*, std::size_t, int, std::FILE*);
+  return read_stream(stream, reinterpret_cast<Function>(NextSymbol<Name>::get_address()), line, buffer_size, size,
+                     stream);
+}
+
 constexpr std::int32_t internal_unit_flag = 1 << 14;
 
 struct FortranLibrary {
@@ -293,16 +301,18 @@ wchar_t* fgetws_unlocked(wchar_t* line, int size, FILE* stream) {
 }
 int getw(FILE* stream) { return read_stream(stream, REPRISE_NEXT(getw), stream); }
 
-#define REPRISE_DEFINE_CHECKED_READ(name, Item)                                         \
-  Item* name(Item* line, size_t buffer_size, int size, FILE* stream) {                  \
-    using Function = Item* (*)(Item*, size_t, int, FILE*);                              \
-    const auto function = reinterpret_cast<Function>(NextSymbol<#name>::get_address()); \
-    return read_stream(stream, function, line, buffer_size, size, stream);              \
-  }
-REPRISE_DEFINE_CHECKED_READ(__fgets_chk, char)
-REPRISE_DEFINE_CHECKED_READ(__fgets_unlocked_chk, char)
-REPRISE_DEFINE_CHECKED_READ(__fgetws_chk, wchar_t)
-REPRISE_DEFINE_CHECKED_READ(__fgetws_unlocked_chk, wchar_t)
+char* __fgets_chk(char* line, size_t buffer_size, int size, FILE* stream) {
+  return read_checked_line<"__fgets_chk">(line, buffer_size, size, stream);
+}
+char* __fgets_unlocked_chk(char* line, size_t buffer_size, int size, FILE* stream) {
+  return read_checked_line<"__fgets_unlocked_chk">(line, buffer_size, size, stream);
+}
+wchar_t* __fgetws_chk(wchar_t* line, size_t buffer_size, int size, FILE* stream) {
+  return read_checked_line<"__fgetws_chk">(line, buffer_size, size, stream);
+}
+wchar_t* __fgetws_unlocked_chk(wchar_t* line, size_t buffer_size, int size, FILE* stream) {
+  return read_checked_line<"__fgetws_unlocked_chk">(line, buffer_size, size, stream);
+}
 
 #define REPRISE_DEFINE_SCAN(prefix, name, Character)                                        \
   int reprise_##prefix##v##name(FILE* stream, const Character* format, va_list arguments) { \

@@ -36,7 +36,7 @@ def check_output(scenario: Scenario) -> Verdict:
     status = run.run_to_end(["--nodes", 2, "--resume-from", name], ["bash", "-c", resumed_script])
     steps = [int(line.split()[1]) for line in run.read_lines()[len(stopped_lines):] if line.startswith("step ")]
     is_continued = status == 0 and CAUSE in run.launcher.error and steps == list(range(steps[0], 200))
-    return is_continued, "consecutive steps up to the last, and a message after --resume-from", run.launcher.describe_result()
+    return is_continued, "all later steps and a message after --resume-from", run.launcher.describe_result()
 
 
 run_scenario(check_output)
