@@ -34,5 +34,10 @@ A restart of a small case costs 0.3 to 0.5 s, plus the work since the last check
   `--workers 1` with a node for each core is as fast.
 - Waiting for the tasks when `main` assigns a stream: that ends a fragment, and a library may assign on only some nodes.
 
-**Not detected.** A static libgfortran shows no statement, so each of its tasks counts as sharing. A task that uses the program's unit only through
-GNU intrinsics such as `fgetc`, or by a number from `NEWUNIT`, changes a variable of the program, which the programming model forbids.
+**Not detected.** A static libgfortran shows no statement, so each of its tasks counts as sharing. A task that uses the program's unit by a
+number from `NEWUNIT` changes a variable of the program, which the programming model forbids.
+
+**GNU intrinsics.** Up to 0.6.0, a task that used a unit only through `fgetc`, `fputc`, `fseek`, `ftell`, `fnum`, `fstat`, `isatty` or `ttynam` found it
+in a later state of the program (units-intrinsics-share-unit). Their 26 symbols now record a use as a statement does. `fputc` also counts as a `WRITE`, since
+a task's `flush()` omitted a unit that only `fputc` had written. libgfortran's subroutine forms call the function forms through the PLT, but they are replaced
+too, since a library linked with `-Bsymbolic` would not. `fget` and `fput` take no unit number.

@@ -137,14 +137,8 @@ extern "C" bool reprise_fortran_has_static_library(void* task_procedure) {
   return definition.dli_fbase == task.dli_fbase;
 }
 
-// See standard_units.cpp for the time of the look-up, and for the symbol's version.
-#define REPLACE_STATEMENT(name, run)                                                    \
-  asm(".symver replace_" #name ", _gfortran_" #name "@GFORTRAN_8");                     \
-  [[gnu::constructor]] static auto* get_##name() {                                      \
-    static auto* const function = find_function<StatementFunction>("_gfortran_" #name); \
-    return function;                                                                    \
-  }                                                                                     \
-  extern "C" void replace_##name(FortranStatement* statement) { run(get_##name(), statement); }
+#define REPLACE_STATEMENT(name, run) \
+  REPLACE_FUNCTION(void, name, (FortranStatement * statement)) { run(get_##name(), statement); }
 
 REPLACE_STATEMENT(st_open, run_statement)
 REPLACE_STATEMENT(st_close, run_close)
@@ -153,3 +147,37 @@ REPLACE_STATEMENT(st_read, run_read)
 REPLACE_STATEMENT(st_rewind, run_statement)
 REPLACE_STATEMENT(st_backspace, run_statement)
 REPLACE_STATEMENT(st_endfile, run_statement)
+
+// The GNU intrinsics that take a unit. FPUTC and FLUSH are in standard_units.cpp.
+#define REPLACE_INTRINSIC(Result, name, parameters, ...) \
+  REPLACE_FUNCTION(Result, name, parameters) {           \
+    record_unit_use(static_cast<std::int32_t>(*unit));   \
+    return get_##name()(__VA_ARGS__);                    \
+  }
+#define REPLACE_SUBROUTINES_OF_KIND(kind)                                                                             \
+  REPLACE_INTRINSIC(void, fgetc_i##kind##_sub, (const int* unit, char* text, void* status, std::size_t length), unit, \
+                    text, status, length)                                                                             \
+  REPLACE_INTRINSIC(void, ftell_i##kind##_sub, (const int* unit, void* offset), unit, offset)
+#define REPLACE_INQUIRIES_OF_KIND(kind, Integer)                                                                \
+  REPLACE_INTRINSIC(Integer, fnum_i##kind, (const Integer* unit), unit)                                         \
+  REPLACE_INTRINSIC(Integer, fstat_i##kind, (const Integer* unit, void* values), unit, values)                  \
+  REPLACE_INTRINSIC(void, fstat_i##kind##_sub, (const Integer* unit, void* values, void* status), unit, values, \
+                    status)                                                                                     \
+  REPLACE_INTRINSIC(Integer, isatty_l##kind, (const int* unit), unit)
+
+REPLACE_SUBROUTINES_OF_KIND(1)
+REPLACE_SUBROUTINES_OF_KIND(2)
+REPLACE_SUBROUTINES_OF_KIND(4)
+REPLACE_SUBROUTINES_OF_KIND(8)
+REPLACE_INQUIRIES_OF_KIND(4, std::int32_t)
+REPLACE_INQUIRIES_OF_KIND(8, std::int64_t)
+REPLACE_INTRINSIC(int, fgetc, (const int* unit, char* text, std::size_t length), unit, text, length)
+REPLACE_INTRINSIC(void, fseek_sub, (const int* unit, void* offset, int* whence, int* status), unit, offset, whence,
+                  status)
+REPLACE_INTRINSIC(std::int64_t, ftell, (const int* unit), unit)
+REPLACE_INTRINSIC(void, ttynam_sub, (const int* unit, char* name, std::size_t length), unit, name, length)
+
+REPLACE_FUNCTION(void, ttynam, (char** name, std::size_t* length, int unit)) {
+  record_unit_use(unit);
+  get_ttynam()(name, length, unit);
+}

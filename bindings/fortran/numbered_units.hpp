@@ -28,3 +28,13 @@ bool can_wait_for_tasks();
 void record_unit_use(std::int32_t number);
 
 }  // namespace reprise::bindings
+
+/// Starts the definition that replaces `_gfortran_NAME`. `get_NAME()` returns the original. See standard_units.cpp for
+/// the time of the look-up, and for the symbol's version.
+#define REPLACE_FUNCTION(Result, name, parameters)                                                         \
+  asm(".symver replace_" #name ", _gfortran_" #name "@GFORTRAN_8");                                        \
+  [[gnu::constructor]] static auto* get_##name() {                                                         \
+    static auto* const function = reprise::bindings::find_function<Result parameters>("_gfortran_" #name); \
+    return function;                                                                                       \
+  }                                                                                                        \
+  extern "C" Result replace_##name parameters

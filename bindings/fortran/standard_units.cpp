@@ -15,6 +15,7 @@
 #include <mutex>
 #include <span>
 #include <thread>
+#include <type_traits>
 #include <utility>
 
 #include "c/api_call.hpp"
@@ -195,6 +196,18 @@ WrittenUnits& get_written_units() {
   return *units;
 }
 
+/// May replace the unit of `statement`.
+void begin_write(FortranStatement& statement) {
+  if ((statement.flags & internal_unit_flag) == 0) record_unit_use(statement.unit);
+  if (StandardUnit* unit = find_written_unit(statement)) unit->begin_statement(statement.unit);
+  get_written_units().begin_statement(statement);
+}
+
+void end_write(const FortranStatement& statement) {
+  get_written_units().end_statement(statement);
+  if (StandardUnit* unit = find_written_unit(statement)) unit->end_statement(statement.unit);
+}
+
 /// Calls `flush`, which flushes the unit `*number`. This may replace that number.
 template <class Number, class Flush>
 void flush_numbered_unit(Number* number, const Flush& flush) {
@@ -280,17 +293,14 @@ extern "C" {
 
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 void _gfortran_st_write(FortranStatement* statement) {
-  if ((statement->flags & internal_unit_flag) == 0) record_unit_use(statement->unit);
-  if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
-  get_written_units().begin_statement(*statement);
+  begin_write(*statement);
   get_library().start_write(statement);
 }
 
 void _gfortran_st_write_done(FortranStatement* statement) {
   const FortranStatement header = *statement;
   get_library().finish_write(statement);
-  get_written_units().end_statement(header);
-  if (StandardUnit* unit = find_written_unit(header)) unit->end_statement(header.unit);
+  end_write(header);
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)
 
@@ -327,3 +337,23 @@ std::int32_t replace_system(const char* command, std::size_t length) {
   return status;
 }
 }
+
+REPLACE_FUNCTION(int, fputc, (const int* unit, const char* text, std::size_t length)) {
+  FortranStatement statement{0, *unit};
+  begin_write(statement);
+  const int status = get_fputc()(&statement.unit, text, length);
+  end_write(statement);
+  return status;
+}
+
+#define REPLACE_FPUTC_SUBROUTINE(kind, Integer)                                                                   \
+  REPLACE_FUNCTION(void, fputc_i##kind##_sub,                                                                     \
+                   (const int* unit, const char* text, std::add_pointer_t<Integer> status, std::size_t length)) { \
+    const int result = replace_fputc(unit, text, length);                                                         \
+    if (status != nullptr) *status = static_cast<Integer>(result);                                                \
+  }
+
+REPLACE_FPUTC_SUBROUTINE(1, std::int8_t)
+REPLACE_FPUTC_SUBROUTINE(2, std::int16_t)
+REPLACE_FPUTC_SUBROUTINE(4, std::int32_t)
+REPLACE_FPUTC_SUBROUTINE(8, std::int64_t)

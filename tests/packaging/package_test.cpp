@@ -36,10 +36,16 @@ TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
       done)sh"),
             // See bindings/fortran/standard_units.cpp and numbered_units.cpp.
             "GFORTRAN_8\nREPRISE\n_gfortran_execute_command_line_i4\n_gfortran_execute_command_line_i8\n"
-            "_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_st_backspace\n_gfortran_st_close\n"
+            "_gfortran_fgetc\n_gfortran_fgetc_i1_sub\n_gfortran_fgetc_i2_sub\n_gfortran_fgetc_i4_sub\n"
+            "_gfortran_fgetc_i8_sub\n_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_fnum_i4\n_gfortran_fnum_i8\n"
+            "_gfortran_fputc\n_gfortran_fputc_i1_sub\n_gfortran_fputc_i2_sub\n_gfortran_fputc_i4_sub\n"
+            "_gfortran_fputc_i8_sub\n_gfortran_fseek_sub\n_gfortran_fstat_i4\n_gfortran_fstat_i4_sub\n"
+            "_gfortran_fstat_i8\n_gfortran_fstat_i8_sub\n_gfortran_ftell\n_gfortran_ftell_i1_sub\n"
+            "_gfortran_ftell_i2_sub\n_gfortran_ftell_i4_sub\n_gfortran_ftell_i8_sub\n_gfortran_isatty_l4\n"
+            "_gfortran_isatty_l8\n_gfortran_st_backspace\n_gfortran_st_close\n"
             "_gfortran_st_endfile\n_gfortran_st_flush\n_gfortran_st_inquire\n_gfortran_st_open\n_gfortran_st_read\n"
             "_gfortran_st_rewind\n_gfortran_st_write\n_gfortran_st_write_done\n_gfortran_system\n"
-            "_gfortran_system_sub\ncreate_process_context\n");
+            "_gfortran_system_sub\n_gfortran_ttynam\n_gfortran_ttynam_sub\ncreate_process_context\n");
 }
 
 TEST_F(InstalledPackage, DocumentationHasTheTargetsOfItsLinks) {
