@@ -13,3 +13,4 @@
   an assumed-rank actual argument does not, and `state%amplitudes%im` silently gets the real and imaginary parts in turn.
 - Second attempt: With an explicit rank and `contiguous`, gfortran 12 packs `state%amplitudes%im` and `cells%level` correctly. But an
   `associate` name for a row then silently gives consecutive elements, so a compile error would become a wrong answer.
+- Third attempt: `class(*)` compiles with 12 and 13, but gives `%re` and `%im` the same descriptor, so the call could only be refused.

@@ -31,7 +31,7 @@ A Fortran wrapper would hide the caller's return address, which locates a launch
   a wrong answer for `state%z%im`.
 - gfortran 13 loses the offset of a component, so `reprise_launch` refuses one there.
 
-gfortran 12 also passes `state%z%re` as the complex array, for any procedure with a `type(*)` dummy. The task then finds twice as many values.
+[fortran-complex-parts-and-texts.md](fortran-complex-parts-and-texts.md) covers `state%z%re` and the other calls.
 
 **Cost.** With gfortran 12, a launch of another node takes 39 ns instead of 22 ns: the best times of `launch-cost` on a loaded machine. The caller pushes
 19 more words, and the callee converts the descriptors. Copying them as an array cost 6 ns more, and unrolling the reads of the lengths gained nothing.

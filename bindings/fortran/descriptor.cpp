@@ -57,7 +57,9 @@ bool are_zero(std::span<const std::size_t> lengths) {
 
 #ifdef REPRISE_GFORTRAN_VERSION
 constexpr bool has_text_lengths = REPRISE_GFORTRAN_VERSION <= 12;
+constexpr bool loses_text_lengths = !has_text_lengths;
 #else
+constexpr bool loses_text_lengths = false;
 constexpr bool has_text_lengths = false;
 #endif
 
@@ -213,6 +215,10 @@ void TextLengths::correct_descriptors(std::span<Descriptor> arguments, std::span
     text->type = CFI_type_char;
     argument = text;
   }
+}
+
+bool has_unknown_length(Descriptor variable) {
+  return loses_text_lengths && variable != nullptr && variable->rank == 0 && is_text_variable(*variable);
 }
 
 std::string_view get_trimmed_text(const CFI_cdesc_t& text) {

@@ -66,6 +66,10 @@ class TextLengths {
   std::forward_list<ScalarDescriptor> descriptors_;
 };
 
+/// Whether the type(*) argument `variable`, which may be null, is a text whose length the compiler has not passed. From
+/// gfortran 13 on, that is every scalar text, since a substring has the descriptor of a whole variable.
+bool has_unknown_length(Descriptor variable);
+
 /// The text of a character variable, without trailing blanks.
 std::string_view get_trimmed_text(const CFI_cdesc_t& text);
 

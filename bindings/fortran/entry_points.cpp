@@ -1,9 +1,14 @@
 // The procedures of interfaces.inc that convert descriptors or 1-based indices before they call the C API.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "c/api_call.hpp"
 #include "c/task.hpp"
 #include "fortran/descriptor.hpp"
+#ifdef REPRISE_GFORTRAN_VERSION
+#include "fortran/gfortran_arguments.hpp"
+#endif
 
 using namespace reprise;
 using namespace reprise::bindings;
@@ -33,6 +38,13 @@ template <class Function>
     function(packer.pack_value(*array));
     packer.copy_back();
   });
+}
+
+const void* get_cached(int tile, reprise_cache_builder build, void (*destroy)(void*),
+                       std::span<const Descriptor> descriptors) {
+  ArrayPacker packer;
+  const std::vector<reprise_value> inputs = packer.pack_arguments(descriptors);
+  return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
 }
 
 }  // namespace
@@ -115,18 +127,39 @@ void reprise_fortran_wait(const reprise_future* future, Descriptor variable) {
   pass_output("reprise_wait", variable, [&](reprise_value value) { reprise_wait(*future, value); });
 }
 
+#if REPRISE_GFORTRAN_VERSION > 12
+
+// NOLINTNEXTLINE(*-identifier-naming,*-reserved-identifier)
+const void* __reprise_MOD_reprise_get_cached(const int* tile, reprise_cache_builder build, void (*destroy)(void*),
+                                             const GfortranDescriptor* input1, const GfortranDescriptor* input2,
+                                             const GfortranDescriptor* input3, const GfortranDescriptor* input4,
+                                             const GfortranDescriptor* input5, const GfortranDescriptor* input6) {
+  return report_errors("reprise_get_cached", [&] {
+    GfortranArguments converter;
+    std::array<Descriptor, 6> descriptors;
+    std::ranges::transform(std::array{input1, input2, input3, input4, input5, input6}, descriptors.begin(),
+                           [&](const GfortranDescriptor* input) { return converter.convert_value(input); });
+    return get_cached(*tile, build, destroy, descriptors);
+  });
+}
+
+#else
+
 const void* reprise_fortran_get_cached(int tile, reprise_cache_builder build, void (*destroy)(void*), Descriptor input1,
                                        Descriptor input2, Descriptor input3, Descriptor input4, Descriptor input5,
                                        Descriptor input6, const std::size_t* text_lengths) {
   return report_errors("reprise_get_cached", [&] {
-    ArrayPacker packer;
     TextLengths texts;
     std::array descriptors{input1, input2, input3, input4, input5, input6};
+#ifdef REPRISE_GFORTRAN_VERSION
+    std::ranges::for_each(descriptors, reject_complex_array);
+#endif
     texts.correct_descriptors(descriptors, {text_lengths, descriptors.size()});
-    const auto inputs = packer.pack_arguments(descriptors);
-    return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
+    return get_cached(tile, build, destroy, descriptors);
   });
 }
+
+#endif
 
 void reprise_fortran_register_loop_state(Descriptor variable1, Descriptor variable2, Descriptor variable3,
                                          Descriptor variable4, Descriptor variable5, Descriptor variable6,
@@ -136,6 +169,8 @@ void reprise_fortran_register_loop_state(Descriptor variable1, Descriptor variab
     std::vector<reprise_value> values;
     TextLengths texts;
     std::array variables{variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8};
+    // A resume then repeats the loop's calls. class(*) is no alternative: gfortran never copies `cells%level` back.
+    if (std::ranges::any_of(variables, has_unknown_length)) return;
     texts.correct_descriptors(variables, {text_lengths, variables.size()});
     for (Descriptor variable : variables)
       if (variable != nullptr) values.push_back(packer.pack_value(*variable, true));

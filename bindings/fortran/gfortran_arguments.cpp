@@ -8,15 +8,8 @@ extern "C" void _gfortran_string_trim(std::size_t* result_length, char** result,
 namespace reprise::bindings {
 namespace {
 
-/// The value by which SELECT TYPE knows an intrinsic type.
-constexpr std::int32_t hash_type_name(std::string_view name) {
-  std::uint32_t hash = 0;
-  for (const char character : name) hash = hash * 65599 + character;
-  return static_cast<std::int32_t>(hash % 100'000'000);
-}
-
 bool is_text(const GfortranDescriptor::DynamicType& type) {
-  return type.name_hash == hash_type_name("CHARACTER(1)") || type.name_hash == hash_type_name("CHARACTER(4)");
+  return type.name_hash == hash_type_name("CHARACTER(1)") || type.name_hash == wide_text_hash;
 }
 
 /// TRIM returns every empty text at one address.
@@ -28,6 +21,13 @@ bool is_empty_trim(Descriptor value) {
 }
 
 }  // namespace
+
+void reject_complex_array(Descriptor value) {
+  if (value == nullptr || value->rank == 0 || (value->type & CFI_type_mask) != CFI_type_Complex) return;
+  throw UsageError(
+      "gfortran 12 passes a complex array and its real part alike: pass [state%z%re] for the real part, or "
+      "transfer(z, [z(1)%re]) for the complex values");
+}
 
 Descriptor GfortranArguments::convert_general_value(const GfortranDescriptor& value) {
   has_general_value_ = true;
@@ -45,6 +45,8 @@ Descriptor GfortranArguments::convert_general_value(const GfortranDescriptor& va
           "an argument is a part of each element of an array, which gfortran 13 passes incorrectly: pass a copy, such "
           "as [cells%level] in place of cells%level");
     }
+  } else {
+    reject_complex_array(&result);
   }
   const auto stride_unit = is_polymorphic ? value.stride_unit : static_cast<std::ptrdiff_t>(value.element_size);
   for (int axis = 0; axis < value.rank; ++axis)

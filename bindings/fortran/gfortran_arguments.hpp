@@ -1,4 +1,4 @@
-// Converts the arguments of reprise_launch from gfortran's own descriptors. With a bind(c) interface, that compiler
+// Converts the arguments of any type from gfortran's own descriptors. With a bind(c) interface, that compiler
 // would shift the caller's array for a component such as cells%level, or pass another component.
 #pragma once
 
@@ -37,7 +37,20 @@ struct GfortranDescriptor {
   std::size_t text_length;
 };
 
-/// Owns the standard descriptors of one launch.
+/// The value by which SELECT TYPE knows an intrinsic type.
+constexpr std::int32_t hash_type_name(std::string_view name) {
+  std::uint32_t hash = 0;
+  for (const char character : name) hash = hash * 65599 + character;
+  return static_cast<std::int32_t>(hash % 100'000'000);
+}
+
+constexpr std::int32_t wide_text_hash = hash_type_name("CHARACTER(4)");
+
+/// Throws if `value`, which may be null, is a complex array. For a type(*) argument, gfortran 12 gives `state%z%re` the
+/// descriptor of `state%z`.
+void reject_complex_array(Descriptor value);
+
+/// Owns the standard descriptors of one call.
 class GfortranArguments {
  public:
   /// The 8 arguments, `output_path` and `default_result`.
@@ -55,7 +68,8 @@ class GfortranArguments {
   Descriptor convert_value(const GfortranDescriptor* value) {
     if (value == nullptr) return nullptr;
     if (value->rank != 0 || value->element_size < sizeof(std::int32_t) ||
-        value->type > GfortranDescriptor::Type::derived || (is_polymorphic && value->text_length != 0))
+        value->type > GfortranDescriptor::Type::derived ||
+        (is_polymorphic && (value->text_length != 0 || value->dynamic_type->name_hash == wide_text_hash)))
       return convert_general_value(*value);
     return &add_descriptor(value->address, value->element_size, 0, convert_type(*value));
   }

@@ -206,6 +206,7 @@ module reprise
   include 'typed_generics.inc'
   include 'interfaces.inc'
   include 'launch_interface.inc'
+  include 'compiler_interfaces.inc'
 
 contains
 
@@ -526,6 +527,7 @@ contains
   end function
 
   include 'array_calls.inc'
+  include 'compiler_calls.inc'
   include 'typed_calls.inc'
   include 'task_resources.inc'
   include 'grid_views.inc'
