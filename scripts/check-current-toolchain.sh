@@ -33,3 +33,15 @@ PYTHONPATH=$(echo "$build"/lib/python*/site-packages) check_program "$prefix/bin
 check_program "$build/bin/mixed"
 check_program "$build/bin/coastal" --steps 20
 check_program "$build/bin/reprise-bench" stencil --tiles 6 --steps 40 --task-us 500:500 --task-mode sleep
+
+# From version 13 on, gfortran passes the length of a text differently than the gfortran of the test suite.
+build_fortran_case() {
+  gfortran -cpp "-D$2" "tests/bugs/cases/bindings-fortran-$1/model.f90" -o "$build/$1" -J"$build" -I"$build/fortran" \
+    -L"$build/lib" -lreprise -Wl,-rpath,"$build/lib"
+}
+build_fortran_case cached-text "INPUTS='tide',7,trim(label(3:)),label(3:6)"
+[[ $("$build/cached-text" | xargs) == "tide tide tide" ]] || { echo "reprise_get_cached got a wrong text" >&2 && exit 1; }
+build_fortran_case loop-state-substring "LABEL=settings%label(9:16)"
+run_program --nodes 1 -- "$build/loop-state-substring" 10 >/dev/null
+label=$("$build/bin/reprise" run --quiet --resume --run-directory "$build/run" --nodes 1 -- "$build/loop-state-substring" 20)
+[[ $label == surge-a_phase020 ]] || { echo "the resumed loop printed $label instead of surge-a_phase020" >&2 && exit 1; }
