@@ -10,7 +10,7 @@ Case: models-recovery-changes-file-times. Found by a model tester of the part `m
 
 **Cost.** A second comparison of each regenerated file that has its predecessor's size.
 
-**What remains.** A comparison of times within the fast-forward sees the present ones. So does any on a machine that lacks the earlier file, and one of
+**What remained** until [a later fix](order-of-modification-times.md). A comparison of times within the fast-forward sees the present ones. So does any on a machine that lacks the earlier file, and one of
 a file that the failed epoch has changed after the checkpoint. Recording all times in the checkpoint would make it grow with each file.
 
 **A mistake of the first fix** (times-recovery-reverses-file-times; a model tester of the part `times`). Copies from one tick of the clock were each made

@@ -136,6 +136,8 @@ class Collector {
       collected.apply_changes(read_final_changes(machines_), files, get_backup_directory());
     if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())
       creation_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
+    if (machines_[0].has_rank_zero && are_outputs_local_ && is_final(record_->id.kind))
+      rank_zero_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
     // After a release, `files` lacks outputs that still have their paths.
     if (creation_notes_ && are_outputs_local_ && is_final(record_->id.kind) && released_.epoch == 0)
       remove_own_outputs(files);
@@ -408,6 +410,8 @@ class Collector {
       const Path path = disk_.resolve_path(record.path);
       record.is_directory() ? output::sync_all_members(disk_, path) : sync_file(disk_, path);
       if (!machines_[0].has_rank_zero) set_program_modes(record, path);  // Otherwise `path` may have a later mode.
+      if (are_outputs_local_ && creation_notes_) creation_notes_->set_output_time(path, record);
+      if (rank_zero_notes_) rank_zero_notes_->set_output_time(path, record);
       return disk_.sync_directory(path.parent_path());
     }
     const Path target = output::resolve_output_path(disk_, record.path, record.is_directory());
@@ -417,7 +421,10 @@ class Collector {
       call_concurrently(output::count_pieces(record), [&](std::size_t index) {
         output::restore_piece(disk_, record, index, staging_path, reader, record.replaced_members);
       });
-      if (record.is_directory()) output::sync_all_members(disk_, staging_path);
+      if (record.is_directory()) {
+        output::set_recorded_time(record, staging_path);
+        output::sync_all_members(disk_, staging_path);
+      }
       set_program_modes(record, staging_path);
       if (!record.is_directory() && !record.program_modes.empty()) output::mark_explicit_mode(disk_, staging_path);
       if (creation_notes_) creation_notes_->note_output(target, staging_path, record.position);
@@ -428,7 +435,8 @@ class Collector {
   std::vector<Machine> machines_;  ///< This one comes first.
   RunLocation location_;
   Path run_directory_ = location_.run_directory;
-  std::unique_ptr<CreationNotes> creation_notes_;  ///< Set if this machine has a node, but not rank 0.
+  std::unique_ptr<CreationNotes> creation_notes_;   ///< Set if this machine has a node, but not rank 0.
+  std::unique_ptr<CreationNotes> rank_zero_notes_;  ///< Set on the machine of rank 0 after a `local` run has ended.
   Path working_directory_ = fs::current_path();
   std::string run_id_;
   std::size_t answer_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
+#include "output/output_copies.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -34,6 +35,13 @@ void CreationNotes::note_directories(const Path& path) {
 void CreationNotes::note_output(const Path& path, const Path& staging_path, std::uint64_t position) {
   const std::scoped_lock lock(mutex_);
   if (has_journal_) files::note_local_creation(view_, path, staging_path, position);
+}
+
+void CreationNotes::set_output_time(const Path& path, const storage::OutputRecord& record) {
+  if (record.modification_time == 0 || record.is_directory() || !has_output(path)) return;
+  const std::scoped_lock lock(mutex_);
+  files::note_local_creation(view_, path, path, record.position, static_cast<std::int64_t>(record.modification_time));
+  output::set_recorded_time(record, path);
 }
 
 bool CreationNotes::has_output(const Path& path) {

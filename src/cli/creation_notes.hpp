@@ -4,6 +4,7 @@
 
 #include "cli/copy_sources.hpp"
 #include "files/server/file_view.hpp"
+#include "output/output_record.hpp"
 
 namespace reprise::cli {
 
@@ -20,6 +21,8 @@ class CreationNotes {
   void note_directories(const Path& path);
   /// See files::note_local_creation().
   void note_output(const Path& path, const Path& staging_path, std::uint64_t position);
+  /// Gives `path` the modification time of `record` if it still has the one with which a node has published it.
+  void set_output_time(const Path& path, const storage::OutputRecord& record);
   /// Whether the real `path` is an output that the run or an earlier collection has put on this machine, in a
   /// directory that it does not share.
   bool has_output(const Path& path);

@@ -136,7 +136,7 @@ enum class Operation : std::uint8_t {
   report_protection,
   report_extended_mapping,  ///< Precedes an mremap() that extends the mapping at the address `value`.
   report_unmapping,
-  count_links,  ///< Returns the link count of `directories[0]` without the journal's links, or 0 if it has none.
+  get_descriptor_status,  ///< Returns the `max_link_count` and the `visible_time` of `directories[0]`.
   /// Sends `remapping_signal` to the other processes that still have a replaced file mapped, and returns their number.
   /// With the `flags` 1, it forgets those files instead.
   request_remapping,
@@ -186,6 +186,7 @@ enum class Operation : std::uint8_t {
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
+  find_output_time,           ///< From any node. See TaskOutputs::find_output_time().
   get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
@@ -235,6 +236,17 @@ struct Mapping {
   std::uint64_t offset = 0;
 };
 
+/// Replaces a real modification time in [`min_real_time`, `max_real_time`] by `time`, unless that is 0. In nanoseconds.
+struct VisibleTime {
+  std::int64_t time = 0;
+  std::int64_t min_real_time = 0;
+  std::int64_t max_real_time = 0;
+
+  [[nodiscard]] std::int64_t translate_time(std::int64_t real_time) const {
+    return time != 0 && min_real_time <= real_time && real_time <= max_real_time ? time : real_time;
+  }
+};
+
 /// What stat() returns, even if rank 0 changes the file before the caller has examined the reply's descriptor.
 struct FileStatus {
   bool is_set = false;
@@ -242,6 +254,7 @@ struct FileStatus {
   std::uint64_t size = 0;
   std::int64_t modification_time = 0;  ///< In nanoseconds.
   std::uint64_t max_link_count = 0;    ///< It applies unless it is 0, whatever `is_set` is.
+  VisibleTime visible_time{};          ///< It applies whatever `is_set` is.
 };
 
 /// Followed by a text.
@@ -282,6 +295,7 @@ struct Counters {
   std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
   std::atomic<bool> has_staged_modes;    ///< See Operation::take_staged_mode.
   std::atomic<bool> has_point_paths;     ///< See Operation::get_point_path.
+  std::atomic<bool> has_visible_times;   ///< An open file may have a VisibleTime.
   std::atomic<bool> has_polled_paths;    ///< Operation::report_release is needed.
 };
 

@@ -191,6 +191,11 @@ bool take_staged_mode(const std::string& staging_path) {
          send_request({Operation::take_staged_mode, {Scope::runtime}, {AT_FDCWD}}, staging_path).value != 0;
 }
 
+std::uint64_t find_output_time(const std::string& staging_path, std::uint64_t position) {
+  if (!has_server()) return 0;
+  return send_request({Operation::find_output_time, {Scope::runtime}, {}, 0, position}, staging_path).value;
+}
+
 std::string resolve_point_path(std::string path, std::uint64_t position) {
   if (!has_server() || !get_counters().has_point_paths) return path;
   const Reply reply = send_request({Operation::get_point_path, {Scope::runtime}, {}, 0, position}, "");

@@ -1,8 +1,12 @@
 #include "output/output_copies.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
+#include <chrono>
 #include <map>
 #include <system_error>
 
@@ -83,6 +87,14 @@ void write_members(Disk& disk, const Path& directory, std::span<const MemberEntr
 
 }  // namespace
 
+void set_recorded_time(const OutputRecord& record, const Path& path) {
+  if (record.modification_time == 0) return;
+  const std::chrono::nanoseconds time(static_cast<std::int64_t>(record.modification_time));
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const std::array times{timespec{0, UTIME_OMIT}, timespec{seconds.count(), (time - seconds).count()}};
+  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+}
+
 std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks, std::span<const std::string> omitted_members) {
   if (!record.is_directory()) {
@@ -93,6 +105,7 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     if (record.is_mode_explicit) mark_explicit_mode(disk, path);
     file->sync();
     file->close();
+    set_recorded_time(record, path);
     return 1;
   }
   disk.create_directory(path);
@@ -115,6 +128,7 @@ std::vector<OutputRecord> expand_links(const OutputRecord& record, const BlockRe
     const auto content = contents.find(link.member_name);
     if (content == contents.end()) continue;
     files.push_back({link.path, record.position, get_total_size(content->second), record.mode, 0, content->second});
+    files.back().modification_time = record.modification_time;
     const auto entry = std::ranges::find(record.program_modes, link.member_name, &ProgramMode::member_name);
     if (entry != record.program_modes.end()) files.back().program_modes = {{"", entry->mode}};
   }

@@ -17,9 +17,11 @@ inline std::size_t count_pieces(const storage::OutputRecord& record) {
   return record.is_directory() ? record.parts.size() : 1;
 }
 
+/// Gives `path` the modification time of `record`, if that has one. Ignores failures.
+void set_recorded_time(const storage::OutputRecord& record, const Path& path);
 /// Writes a piece of `record` at `path`, whose parent exists, and returns the number of files written. A file is
-/// synced. A directory needs sync_all_members() after its last piece, when one commit of the journal covers all of
-/// them. The sorted `omitted_members` are not written.
+/// synced. A directory needs set_recorded_time() and sync_all_members() after its last piece, when one commit of the
+/// journal covers all of them. The sorted `omitted_members` are not written.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks, std::span<const std::string> omitted_members = {});
 /// Returns the record of a file for each of `record.links`.

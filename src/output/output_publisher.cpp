@@ -322,6 +322,8 @@ void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
   if (report.is_replicated) inherit_mode(target, report.record);
+  if (report.is_replicated && report.record.modification_time == 0)
+    report.record.modification_time = files::find_output_time("", report.record.position);
   const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
   // Until their delivery ends, the real file is an older version than the checkpoints after these have.
   if (const VersionPointer previous = catalog_.find_unplaced_predecessor(*version)) {
@@ -385,7 +387,9 @@ bool OutputPublisher::sync_pieces(ReplicatedStore& store, Delivery& delivery) {
   retry_while_full(store, delivery.record.path, [&] {
     // A failed fsync may have discarded the data.
     if (std::exchange(has_failed, true)) is_complete = fetch_all_pieces(store, delivery);
-    if (is_complete) sync_all_members(context_.disk, get_staging_path(delivery.version));
+    if (!is_complete) return;
+    set_recorded_time(delivery.record, get_staging_path(delivery.version));
+    sync_all_members(context_.disk, get_staging_path(delivery.version));
   });
   return is_complete;
 }

@@ -57,6 +57,7 @@ struct OutputRecord {
   bool is_mode_explicit = false;  ///< The task has set `mode`, so it holds even if it is the default one.
   /// It has no content: a successful invocation has released the copies, so only the disk of `delivery` has the file.
   bool is_released = false;
+  std::uint64_t modification_time = 0;  ///< In nanoseconds: that of its launch, or the one that its task has set, or 0.
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -65,7 +66,7 @@ struct OutputRecord {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
                     self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit,
-                    self.is_released);
+                    self.is_released, self.modification_time);
   }
 };
 

@@ -104,6 +104,9 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
   report.written_point_count = output.written_point_count;
   report.member_count = output.member_names.size();
   if (report.is_replicated) replicate_output(writer, output, report.record);
+  if (report.is_replicated && !report.record.is_directory())
+    report.record.modification_time = files::find_output_time(output.staging_path, output.position);
+  if (output.location == Location::local_target) set_recorded_time(report.record, output.staging_path);
   if (output.location == Location::node_directory) return report;
   if (report.is_staged && files::has_server()) {
     report.hash = report.record.is_directory() ? files::hash_members(output.staging_path, output.member_names)

@@ -38,42 +38,54 @@ int change_open_file(Function function, int descriptor, Arguments... arguments) 
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 
+/// For a call on a descriptor, which has had no request. `descriptor` is -1 for a call on a path.
+FileStatus complete_status(const FileStatus& expected, std::uint64_t link_count, mode_t mode, int descriptor) {
+  const bool is_needed = (link_count > 1 && S_ISREG(mode)) || (descriptor >= 0 && get_counters().has_visible_times);
+  return is_needed && get_descriptor_kind(descriptor).is_known
+             ? ServerCall(Operation::get_descriptor_status, {descriptor}).status
+             : expected;
+}
+
 /// The journal may have a link to the file, for which a compressor would refuse it.
-std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, int descriptor, const FileStatus& expected) {
-  if (link_count < 2 || !S_ISREG(mode)) return link_count;
-  const std::uint64_t max_count = get_descriptor_kind(descriptor).is_known
-                                      ? ServerCall(Operation::count_links, {descriptor}).value
-                                      : expected.max_link_count;
-  return max_count != 0 ? std::min(link_count, max_count) : link_count;
+std::uint64_t count_visible_links(std::uint64_t link_count, mode_t mode, const FileStatus& expected) {
+  return S_ISREG(mode) && expected.max_link_count != 0 ? std::min(link_count, expected.max_link_count) : link_count;
+}
+
+void translate_time(auto& time, const FileStatus& expected) {
+  if (!expected.is_set && expected.visible_time.time == 0) return;
+  const timespec result = convert_to_timespec(expected.visible_time.translate_time(
+      expected.is_set ? expected.modification_time : time.tv_sec * nanoseconds_per_second + time.tv_nsec));
+  time.tv_sec = result.tv_sec;
+  time.tv_nsec = result.tv_nsec;
 }
 
 /// Returns `result`, which is that of the call that has filled `status`. `descriptor` is -1 for a call on a path.
-int translate_status(int result, struct stat* status, int descriptor, const FileStatus& expected) {
+int translate_status(int result, struct stat* status, int descriptor, FileStatus expected) {
   if (result != 0) return result;
+  expected = complete_status(expected, status->st_nlink, status->st_mode, descriptor);
   std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
-  status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, descriptor, expected);
+  status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, expected);
+  translate_time(status->st_mtim, expected);
   if (expected.is_set) {
     status->st_mode = S_IFREG | expected.mode;
     status->st_size = expected.size;
-    status->st_mtim = convert_to_timespec(expected.modification_time);
   }
   return 0;
 }
 
-int translate_status(int result, struct statx* status, int descriptor, const FileStatus& expected) {
+int translate_status(int result, struct statx* status, int descriptor, FileStatus expected) {
   if (result != 0) return result;
+  expected = complete_status(expected, status->stx_nlink, status->stx_mode, descriptor);
   const auto [device, inode] =
       translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});
   status->stx_dev_major = major(device);
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
-  status->stx_nlink = count_visible_links(status->stx_nlink, status->stx_mode, descriptor, expected);
+  status->stx_nlink = count_visible_links(status->stx_nlink, status->stx_mode, expected);
+  translate_time(status->stx_mtime, expected);
   if (expected.is_set) {
-    const timespec time = convert_to_timespec(expected.modification_time);
     status->stx_mode = S_IFREG | expected.mode;
     status->stx_size = expected.size;
-    status->stx_mtime.tv_sec = time.tv_sec;
-    status->stx_mtime.tv_nsec = time.tv_nsec;
   }
   return 0;
 }

@@ -17,6 +17,11 @@ bool is_copy_of_real_file(const FileState& file) try {
 
 }  // namespace
 
+void pin_visible_time(FileView& view, const std::string& path, std::int64_t real_time) {
+  if (const auto change = view.changes.find(path); change != view.changes.end())
+    change->second.visible_time = {change->second.visible_time.translate_time(real_time), real_time, real_time};
+}
+
 const FileAttributes* AttributeChanges::find_first_attributes(const FileState& file) const {
   const FirstAttributes* first = view_.journal.find_first_attributes(view_.get_content_key(file));
   if (file.source != FileSource::original)
@@ -86,6 +91,7 @@ std::string AttributeChanges::prepare_change(const FileState& file, const Access
     history.erase(history.begin(), history.upper_bound(view_.oldest_task_position));
     history.try_emplace(access.caller.position, attributes);
   }
+  pin_visible_time(view_, file.path, attributes.modification_time);
   view_.usages[file.first_path].has_changed_attributes = true;
   has_changed_outputs_ |= file.source == FileSource::output;
   if (!view_.role.is_writer() || file.location.empty())

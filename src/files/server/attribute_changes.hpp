@@ -4,6 +4,9 @@
 
 namespace reprise::files {
 
+/// Precedes a change of attributes. The VisibleTime of `path` then applies only while the file keeps `real_time`.
+void pin_visible_time(FileView& view, const std::string& path, std::int64_t real_time);
+
 /// The mode and the time of the originals and outputs whose content the program does not change. The writer changes
 /// those of the real file, after it has added them to the journal. Any other process changes a pinned placeholder.
 class AttributeChanges {

@@ -123,6 +123,13 @@ void record_output_attributes(FileView& view, const FileState& file, const Acces
     view.records.record_output(view.get_content_key(file), file);
 }
 
+VisibleTime get_visible_time(const FileView& view, const FileState& file) {
+  constexpr std::int64_t max_clock_offset = 60 * nanoseconds_per_second;  // A task has set any later time.
+  const auto [time, min_real_time, max_real_time] = view.has_exact_times ? file.visible_time : VisibleTime{};
+  return {time, view.missing_outputs.contains(file.first_path) ? 0 : min_real_time,
+          std::min(max_real_time, get_file_time() + max_clock_offset)};
+}
+
 /// The writer's program keeps seeing the real inode of an output, although the journal has got a copy at its first
 /// read.
 FileState locate_real_output(const FileView& view, FileState file, bool is_for_task) {
@@ -376,7 +383,15 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     if (!is_task(access)) ++counters_.write_access_count;
     return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
   }
-  if (!is_task(access)) return open_for_writing(file, flags, mode, access);
+  if (!is_task(access)) {
+    // A fast-forward writes many files within one tick of the file system's clock.
+    const std::int64_t tick_time = get_coarse_file_time();
+    FileReply reply = open_for_writing(file, flags, mode, access);
+    const std::int64_t time = get_file_time();
+    if (const VisibleTime visible_time = view_.create_visible_time(time, tick_time, time); visible_time.time != 0)
+      view_.changes[file.path].visible_time = visible_time;
+    return reply;
+  }
   prepare_direct_change(file);
   return create_for_task(file, flags, mode, access);
 }
@@ -385,6 +400,8 @@ FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, c
                                        const Access& access) {
   const FileId id = read_file_id(get_descriptor_path(descriptor));
   if (file.is_versioned()) copies_.add_reader(file, descriptor);
+  if (file.visible_time.time != 0) counters_.has_visible_times = true;
+  if (file.visible_time.time != 0 || read_times_.contains(id)) read_times_[id] = get_visible_time(view_, file);
   if (!is_task(access) && file.is_versioned()) {
     read_files_[id] = file;
   } else if (!is_task(access)) {
@@ -468,9 +485,11 @@ const FileState* FileCalls::find_read_file(const std::string& descriptor_path) {
   return is_same_file ? &file : nullptr;
 }
 
-std::uint64_t FileCalls::count_links(const std::string& descriptor_path) {
+FileStatus FileCalls::get_descriptor_status(const std::string& descriptor_path) {
   const FileState* file = find_read_file(descriptor_path);
-  return file != nullptr ? copies_.count_links(*file) : 0;
+  const auto time = read_times_.find(read_file_id(descriptor_path));
+  return {.max_link_count = file != nullptr ? copies_.count_links(*file) : 0,
+          .visible_time = time != read_times_.end() ? time->second : VisibleTime{}};
 }
 
 void FileCalls::add_staged_mode(const Path& path) {
@@ -647,8 +666,11 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     wait_for_outputs_below(view_, file, access);
     editor_.get_directory_attributes().prepare_mode_change(file);
   }
-  if (file.is_directory()) return {.descriptor = open_directory(file, O_PATH, access)};
+  if (file.is_directory())
+    return {.descriptor = open_directory(file, O_PATH, access),
+            .status = {.visible_time = get_visible_time(view_, file)}};
   const bool is_program_file = file.source == FileSource::program && file.kind == FileKind::regular;
+  if (is_changing && is_program_file) pin_visible_time(view_, file.path, file.modification_time);
   if (is_changing && is_program_file)
     editor_.get_task_reads().add_change(read_file_id(file.location), access.caller.position);
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
@@ -661,11 +683,14 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   const bool may_change = (is_version && file.source == FileSource::original) || (is_program_file && is_task(access));
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {may_change, attributes.mode, attributes.size, attributes.modification_time,
-                     copies_.count_links(file)}};
+                     copies_.count_links(file), get_visible_time(view_, file)}};
 }
 
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
   FileReply reply = look_up_file(path, flags, true, access);
+  if (mode == 0 && reply.descriptor.get() >= 0 && read_attributes(reply.descriptor).is_directory())
+    pin_visible_time(view_, view_.resolve_path(path, should_follow(flags), internal_access).path,
+                     read_modification_time(get_descriptor_path(reply.descriptor) + "/."));
   if (mode != 0 && is_task(access)) {
     add_staged_mode(reply.text);
   } else if (mode != 0) {

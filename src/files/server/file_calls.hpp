@@ -44,8 +44,8 @@ class FileCalls {
   bool take_staged_mode(const std::string& staging_path);
   /// See Operation::report_mode.
   void record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access);
-  /// See Operation::count_links.
-  [[nodiscard]] std::uint64_t count_links(const std::string& descriptor_path);
+  /// See Operation::get_descriptor_status.
+  [[nodiscard]] FileStatus get_descriptor_status(const std::string& descriptor_path);
 
   // These do nothing unless `id` is that of a deferred descriptor.
   FileReply record_deferred_read(FileId id, const Access& access);
@@ -114,7 +114,8 @@ class FileCalls {
   ProgramFifos fifos_{view_};
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
-  std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.
+  std::map<FileId, VisibleTime> read_times_;  ///< Of the files that were opened for reading.
+  std::map<FileId, FileState> read_files_;    ///< The originals and outputs that code outside tasks has opened.
   std::set<std::string> staged_mode_paths_;
 };
 

@@ -629,8 +629,8 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     case Operation::report_unmapping:
       reads.remove_mapping(request.pid, request.value, position);
       return {};
-    case Operation::count_links:
-      return {.value = calls_.count_links(location)};
+    case Operation::get_descriptor_status:
+      return {.status = calls_.get_descriptor_status(location)};
     case Operation::request_remapping:
       return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::confirm_fifo_open:
@@ -799,6 +799,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
+    case Operation::find_output_time:
+      return {.value = static_cast<std::uint64_t>(outputs_.find_output_time(request.paths[0], request.value))};
     case Operation::get_point_path:
       return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:

@@ -58,6 +58,7 @@ struct FileState : FileAttributes {
 
   bool is_outdated = false;   ///< A task sees the path as at its launch, but the content of that time is gone.
   std::string linked_path{};  ///< The path of the call, if it has followed symbolic links, and only original ones.
+  VisibleTime visible_time{};
 
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };

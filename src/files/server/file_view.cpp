@@ -243,11 +243,14 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
             entry.location,
             entry.first_path,
             entry.version};
+    file.visible_time = entry.visible_time;
   } else if (!directory.is_directory()) {
     return file;
   } else if (directory.source == FileSource::output || directory.source == FileSource::task) {
     file.source = directory.source;
     file.version = directory.version;
+    if (const auto usage = usages.find(file.path); usage == usages.end() || !usage->second.has_changed_attributes)
+      file.visible_time = directory.visible_time;
   }
   if (file.source == FileSource::task) file.location = file.path;
   if (file.is_versioned()) {
@@ -272,6 +275,12 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
                        read_attributes(file.path).kind == FileKind::symlink || may_hold_later_store(file.path);
   }
   return file;
+}
+
+VisibleTime FileView::create_visible_time(std::int64_t time, std::int64_t min_real_time,
+                                          std::int64_t max_real_time) const {
+  const bool is_repeat = !role.is_executing || (!role.has_rank_zero && role.start_position != 0);
+  return is_repeat || options.are_outputs_local ? VisibleTime{time, min_real_time, max_real_time} : VisibleTime{};
 }
 
 FileState FileView::find_original(const std::string& path) {

@@ -66,6 +66,7 @@ class FileView {
     std::uint64_t end_position = 0;
     bool was_original = false;     ///< Of a removed file.
     std::uint64_t copied_key = 0;  ///< The content key of the original or the output that this file continues, or 0.
+    VisibleTime visible_time{};
   };
 
   /// The entries of a directory in a store that the run has saved, by name.
@@ -118,6 +119,7 @@ class FileView {
   std::uint64_t published_position = 0;                           ///< The outputs up to this version are published.
   pid_t issuing_pid = 0;                                          ///< Of the process that has the Runtime.
   std::uint64_t skipped_position = 0;  ///< The process has jumped here, and has not seen the launches before it.
+  bool has_exact_times = true;         ///< This process knows which of its launches has written each output.
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
   /// The size and mode of each output that only the machine of a former rank 0 has, by path. The size may
@@ -128,6 +130,11 @@ class FileView {
   /// The symbolic links that it follows are added to `links`.
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access,
                          std::vector<FileState>* links = nullptr);
+  /// For a change at `time`, which is empty if the real times are in program order. They are not if they come from
+  /// other processes than this one, as in a recovery and under `local`. A real time outside the range was set on
+  /// purpose.
+  [[nodiscard]] VisibleTime create_visible_time(std::int64_t time, std::int64_t min_real_time,
+                                                std::int64_t max_real_time = INT64_MAX) const;
   /// The original at `path`, whatever this process has done to it.
   FileState find_original(const std::string& path);
   /// Sorted by name.

@@ -21,6 +21,7 @@ constexpr const char* skipped_versions_key = "..";
 constexpr const char* directories_key = ".";
 constexpr const char* output_use_key = "./";
 constexpr const char* resumes_key = "../";
+constexpr const char* start_time_key = "./.";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
@@ -297,6 +298,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     versions->get_to(writer_records_.skipped_versions);
   std::erase_if(writer_records_.skipped_versions, [&](std::uint64_t version) { return version > position; });
   has_used_outputs_ |= document.contains(output_use_key);
+  start_time_ = document.value(start_time_key, journal_.is_created() ? journal_.read_start_time() : start_time_);
   is_resume_ = is_resume;
   resumes_ = decode_resumes(document);
   if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch});
@@ -433,6 +435,7 @@ const WriterRecords::Listing* InputRecords::find_listing(std::uint64_t key) cons
 std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
+  document[start_time_key] = start_time_;
   if (has_used_outputs_) document[output_use_key] = true;
   for (const Resume& resume : resumes_)
     document[resumes_key].push_back({resume.start_position, resume.origin_epoch, resume.first_epoch});
@@ -467,7 +470,8 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   Records records;
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
-        entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key)
+        entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key ||
+        entry.key() == start_time_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

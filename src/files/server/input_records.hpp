@@ -125,6 +125,8 @@ class InputRecords {
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
+  /// Of the first invocation in this history, in the nanoseconds of file times.
+  [[nodiscard]] std::int64_t get_start_time() const { return start_time_; }
   [[nodiscard]] bool has_resumes() const { return !resumes_.empty(); }
   /// Whether the task that `epoch` has run at `position` is outside this history, since a resume has started before it.
   [[nodiscard]] bool is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const;
@@ -174,6 +176,7 @@ class InputRecords {
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
   std::vector<Resume> resumes_;          ///< Those of this history, in their order.
   std::string executable_path_;
+  std::int64_t start_time_ = log_.get_start_time();
   bool has_used_outputs_ = false;
   bool is_resume_ = false;
 };

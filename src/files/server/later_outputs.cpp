@@ -58,7 +58,7 @@ std::optional<std::uint64_t> find_creation_position(FileView& view, const std::s
 }
 
 void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
-                         std::uint64_t position) {
+                         std::uint64_t position, std::optional<std::int64_t> new_time) {
   const FileAttributes staged = read_attributes(staging_path);
   if (!staged.exists()) return;  // Another node of this machine has superseded it.
   const FileAttributes replaced = read_attributes(path);
@@ -71,8 +71,8 @@ void note_local_creation(FileView& view, const std::string& path, const std::str
   std::error_code ignored;  // A full disk of the journal must not prevent a publication.
   create_directories(link.parent_path(), ignored);
   remove(new_link, ignored);
-  create_symlink(fmt::format("{} {} {}", std::min(*first_position, position), staged.modification_time,
-                             replaced.modification_time),
+  create_symlink(fmt::format("{} {} {}", std::min(*first_position, position),
+                             new_time.value_or(staged.modification_time), replaced.modification_time),
                  new_link, ignored);
   rename(new_link, link, ignored);
 }

@@ -64,6 +64,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
                                         bool is_predicated, const Access& access) {
   OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
                            is_predicated};
+  output.visible_time = view_.create_visible_time(get_file_time(), view_.records.get_start_time());
   const std::string first_path = format_point_path(path, point_count, 0);
   // A refused launch has had the same positions.
   point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
@@ -97,6 +98,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
     declared_outputs_.back().position = output.position;
+    declared_outputs_.back().visible_time = output.visible_time;
     declared_outputs_.back().is_new_path = false;
   } else if (!is_visible) {
     declared_outputs_.push_back(output);
@@ -131,6 +133,14 @@ void TaskOutputs::add_launch_time(const OutputDeclaration& output) {
   if (launch_times_.size() == max_launch_time_count) launch_times_.pop_front();
   launch_times_.push_back({output.position, output.position + std::max<std::uint64_t>(output.point_count, 1),
                            get_coarse_file_time(), get_file_time()});
+}
+
+std::int64_t TaskOutputs::find_output_time(const std::string& staging_path, std::uint64_t position) const {
+  if (const std::int64_t time = read_modification_time(staging_path);
+      time != 0 && (is_backdated(staging_path, time) || time > read_change_time(staging_path)))
+    return time;
+  const auto launch = std::ranges::upper_bound(launch_times_, position, {}, &LaunchTime::end_position);
+  return launch != launch_times_.end() && launch->position <= position ? launch->time : 0;
 }
 
 void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t position) const {
@@ -394,8 +404,11 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
                                                            change->second.source == FileSource::program &&
                                                            change->second.kind == FileKind::absent)
       change->second.was_original = true;
-    editor_.set_change(file.path, {FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
-                                   file.path, output.position + 1});
+    view_.has_exact_times &= !output.is_predicated || is_original;
+    FileView::Change change{FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
+                            file.path, output.position + 1};
+    change.visible_time = output.visible_time;
+    editor_.set_change(file.path, std::move(change));
   }
   if (should_keep_versions && is_observed) view_.journal.prepare_sync()();
 } catch (const std::system_error&) {  // The path is invalid, which the task reports.

@@ -24,6 +24,9 @@ class TaskOutputs {
   /// Gives the staged output of the task at `position` the time of its launch, so that the modification times of files
   /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
   void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
+  /// The modification time that the task at `position` has given to `staging_path`, which may be empty. Otherwise the
+  /// time of its launch on the writer, and 0 on any other node.
+  [[nodiscard]] std::int64_t find_output_time(const std::string& staging_path, std::uint64_t position) const;
   /// For rank 0, before the output of the task at `position` gets `path`. Keeps an original store there if a task of
   /// any node or epoch has read it, which is not known at the launch, or if a task of another machine may have.
   void keep_store_of_tasks(const std::string& path, std::uint64_t position, bool may_have_readers_elsewhere);
@@ -48,6 +51,7 @@ class TaskOutputs {
     bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
     bool is_predicated;
+    VisibleTime visible_time{};
   };
   struct LaunchTime {
     std::uint64_t position;

@@ -166,6 +166,14 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
   view_.records.get_log().add_change(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
+  const std::int64_t time =
+      is_declaration && change.visible_time.time != 0 ? change.visible_time.time : get_file_time();
+  const VisibleTime directory_time = view_.create_visible_time(time, view_.records.get_start_time());
+  if (change.kind == FileKind::directory && change.source == FileSource::program) change.visible_time = directory_time;
+  if (const auto parent = view_.changes.find(get_parent_path(path)); parent != view_.changes.end() &&
+                                                                     parent->second.source == FileSource::program &&
+                                                                     (is_declaration || entry.kind != change.kind))
+    parent->second.visible_time = directory_time;
   entry = std::move(change);
   // Python, for one, lists a directory again only if its time has changed.
   if (const std::string* proxy = private_files_.find_proxy(get_parent_path(path)))
@@ -380,6 +388,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     // The real rename replaces the destination, so no node may stage a later output there before it.
     view_.changes.try_emplace(destination.path, FileView::Change{.kind = FileKind::directory})
         .first->second.end_position = access.caller.position + 1;
+    view_.changes[destination.path].visible_time = source.visible_time;
     return remove_entry(source, access);
   }
   output_history_.prepare_link(source);
@@ -400,6 +409,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     set_change(destination.path, {.kind = source.kind, .location = location});
   }
   view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
+  view_.changes[destination.path].visible_time = source.visible_time;
   mark_removed(source);
 }
 
@@ -407,6 +417,7 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   if (!source.is_versioned()) {
     replace_file(destination, access, false,
                  [&](const std::string& location) { std::filesystem::create_hard_link(source.location, location); });
+    view_.changes[destination.path].visible_time = source.visible_time;
     if (source.source == FileSource::program)
       view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
     return;
@@ -419,11 +430,13 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
     view_.keep_version(source, {.is_permanent = true});
   }
   set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
+  view_.changes[destination.path].visible_time = source.visible_time;
 }
 
 void ViewEditor::skip_to_position(std::uint64_t position) {
   std::erase_if(view_.changes, [](const auto& entry) { return entry.second.kind == FileKind::absent; });
   view_.skipped_position = position;
+  view_.has_exact_times = false;
 }
 
 void ViewEditor::keep_original(const std::string& path, const FileView::Change& change) {
@@ -507,6 +520,8 @@ void ViewEditor::restore_copy_times() {
     }
     if (time == copy_time) continue;
     set_modification_time(location, time);
+    VisibleTime& visible_time = view_.changes.at(path).visible_time;  // A file system may round to seconds.
+    visible_time = {visible_time.translate_time(copy_time), time - time % nanoseconds_per_second, time};
     next_limits.modification_time = std::min(next_limits.modification_time, time - time_step_nanoseconds);
   }
 }
