@@ -30,3 +30,6 @@ it to the files that its own machine has written, unless their times have change
 - The view does not know whether a predicated launch has replaced an earlier file of the run, nor the outputs that a loop mark skips without their
   declarations. From then on, the process sees the real times. Those of delivered outputs are in order among themselves.
 - A directory that existed before the run, and a descriptor of a directory or one that is open for writing, show the real time.
+
+**Second reading.** The reader tried a stop at the first `stat` of a file of the run after the view has lost the order. `os.path.exists`, `std::filesystem::exists`
+and Fortran's `INQUIRE` make that call too, so it would end the recovery of most programs that have predicated outputs. Accepted as a precondition.
