@@ -240,9 +240,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
   const bool is_output = is_published_by_run(path);
   const auto usage = view_.usages.find(path);
   // After skipped launches, a checkpoint has the original or no file. Under `local`, another machine may have one.
-  if (!is_output &&
-      (usage == view_.usages.end() || !usage->second.has_predicated_output || view_.options.are_outputs_local))
-    return;
+  if (!is_output && (!view_.has_predicated_output(path) || view_.options.are_outputs_local)) return;
   std::vector<CheckpointKey> checkpoints = list_checkpoints();
   std::erase_if(checkpoints, [&](CheckpointKey checkpoint) {
     return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) ||
@@ -436,7 +434,7 @@ void CheckpointOutputs::add_forgotten_outputs() {
   if (!is_from_other_machine(get_start())) return;
   for (const auto& [path, change] : view_.changes) {
     if (change.source == FileSource::output && change.first_path == path &&
-        change.version <= view_.role.start_position && !view_.usages[path].has_predicated_output &&
+        change.version <= view_.role.start_position && !view_.has_predicated_output(path) &&
         !read_attributes(path).exists())
       add_missing_output(path, unknown_size, 0);
   }

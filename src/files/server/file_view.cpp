@@ -11,6 +11,7 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/predicated_outputs.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -648,9 +649,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
                (!role.is_executing && records.was_absent(path, access.caller.position)) ||
                created_outputs.is_of_other_branch(path)) {
       // Only the program can wait for an unpublished output.
-      const FileKind declared_kind =
-          access.caller.scope != Scope::program ? find_output_kind(path, access) : FileKind::absent;
-      kind = declared_kind != FileKind::absent ? declared_kind : resolve_entry(directory, name, access).kind;
+      const auto declared_kind = access.caller.scope != Scope::program ? find_output_kind(path, access) : std::nullopt;
+      kind = declared_kind ? *declared_kind : resolve_entry(directory, name, access).kind;
     }
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
@@ -674,23 +674,35 @@ bool FileView::is_published_for_reader(const std::string& path, const Access& ac
   return find_kept_version({{}, path, FileSource::output, "", path, output.version}) == nullptr;
 }
 
-FileKind FileView::find_output_kind(const std::string& path, const Access& access) const {
+std::optional<FileKind> FileView::find_output_kind(const std::string& path, const Access& access) const {
   const TaskState* state = find_task_state(path, access);
   const auto change = changes.find(path);
-  if (state == nullptr && change == changes.end()) return FileKind::absent;
-  const auto [source, kind, version] =
-      state != nullptr ? std::tuple(state->file.source, state->file.kind, state->file.version)
-                       : std::tuple(change->second.source, change->second.kind, change->second.version);
-  if (source != FileSource::output) return FileKind::absent;
+  if (state == nullptr && change == changes.end()) return std::nullopt;
+  const auto get_fields = [&](const auto& file) {
+    return std::tuple(file.source, file.kind, file.version, file.first_path == path);
+  };
+  const auto [source, kind, version, has_first_path] =
+      state != nullptr ? get_fields(state->file) : get_fields(change->second);
+  if (source != FileSource::output || kind == FileKind::absent) return std::nullopt;
   if (access.caller.scope != Scope::task) return kind;
-  if (access.caller.is_internal) return FileKind::absent;
+  if (access.caller.is_internal) return std::nullopt;
+  const bool is_predicated = has_first_path && has_predicated_output(path, version);
+  if (is_predicated && options.are_outputs_local && options.writer_notes != nullptr) {
+    throw Error(
+        fmt::format("a task lists the directory of {}, whose predicated launch may have been skipped. Under "
+                    "--output-location local, list it outside tasks, or give that output another directory",
+                    format_path(path)));
+  }
+  // The resolution of a predicated output restarts the run with synchronous outputs.
+  if (!role.are_outputs_synchronous) return is_predicated ? std::nullopt : std::optional(kind);
   // A look-up would stop the run on a machine that lacks the file, although the task may want only other entries.
-  if (role.are_outputs_synchronous)
-    return !options.are_outputs_local && has_separate_directory(version) ? kind : FileKind::absent;
-  if (options.are_outputs_local && options.writer_notes != nullptr) return kind;
-  // Only the real file shows whether a task was skipped.
+  if (options.are_outputs_local || !has_separate_directory(version)) return std::nullopt;
+  return is_predicated ? find_predicated_kind(*this, path, version) : kind;
+}
+
+bool FileView::has_predicated_output(const std::string& path, std::uint64_t version) const {
   const auto usage = usages.find(path);
-  return usage != usages.end() && usage->second.has_predicated_output ? FileKind::absent : kind;
+  return usage != usages.end() && usage->second.first_predicated_version <= version;
 }
 
 void FileView::add_task_inputs(const std::string& directory) {

@@ -83,8 +83,9 @@ class FileView {
     std::uint64_t linked_version = 0;                ///< Of the latest output whose path follows this symbolic link.
     std::uint64_t creation_position = max_position;  ///< Where the program has first created the path.
     bool is_first_output = false;  ///< Nothing had this path before that output, so a real file there is published.
-    bool is_output_predicated = false;   ///< The task of that output may have been skipped.
-    bool has_predicated_output = false;  ///< An output with this path may be missing for that reason.
+    bool is_output_predicated = false;  ///< The task of that output may have been skipped.
+    /// From this version on, the output may be missing for that reason.
+    std::uint64_t first_predicated_version = max_position;
     bool holds_outputs = false;          ///< The directory may be one that a task has created for its output.
     bool was_directory = false;          ///< The real path has been one.
     bool is_listed_by_task = false;
@@ -146,6 +147,8 @@ class FileView {
   void add_task_inputs(const std::string& directory);
   /// Whether a task of any node has done that.
   bool has_task_inputs(const std::string& directory);
+  /// Whether a launch with the output `path` has had a predicate, up to that of `version`.
+  [[nodiscard]] bool has_predicated_output(const std::string& path, std::uint64_t version = max_position - 1) const;
   [[nodiscard]] bool is_listed(const std::string& directory) const;
   FileState resolve_entry(const FileState& directory, const std::string& name, const Access& access);
 
@@ -205,8 +208,8 @@ class FileView {
   [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
   /// Returns null unless the caller is a task, and the program has changed `path` since its launch.
   [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;
-  /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
-  [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
+  /// The kind that a launch has left at `path`. Returns nothing if the path must be resolved instead.
+  [[nodiscard]] std::optional<FileKind> find_output_kind(const std::string& path, const Access& access) const;
   [[nodiscard]] bool holds_outputs(const std::string& directory) const;
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "files/server/leftover_files.hpp"
+#include "files/server/predicated_outputs.hpp"
 
 namespace reprise::files {
 namespace {
@@ -290,6 +291,16 @@ void TaskOutputs::add_declared_outputs() {
   for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
 }
 
+void TaskOutputs::publish_predicated_kinds(bool is_epoch_start) {
+  if (!needs_kind_notes(view_)) return;
+  add_declared_outputs();
+  if (is_epoch_start) {
+    for (const auto& [path, usage] : view_.usages)
+      if (view_.has_predicated_output(path)) unpublished_kinds_.insert(path);
+  }
+  std::erase_if(unpublished_kinds_, [this](const std::string& path) { return publish_predicated_kind(view_, path); });
+}
+
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!view_.role.has_rank_zero) return;
@@ -385,7 +396,8 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (auto& attributes = view_.usages[file.path].original_attributes; is_original && !file.exists() && !attributes)
       attributes = FileAttributes{};
     const std::uint64_t first_version = view_.usages[file.path].first_output_version;
-    const bool has_predicated_output = view_.usages[file.path].has_predicated_output || output.is_predicated;
+    const std::uint64_t predicated_version = std::min(view_.usages[file.path].first_predicated_version,
+                                                      output.is_predicated ? output.position + 1 : max_position);
     // The program may have used the original before an earlier launch, or moved it with its directory.
     const bool needs_original = is_used || is_noticeable || !is_original;
     view_.usages[file.path] = {needs_original ? view_.usages[file.path].original_attributes : std::nullopt, {}};
@@ -394,7 +406,8 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     view_.usages[file.path].output_task_position =
         output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
     view_.usages[file.path].is_output_predicated = output.is_predicated;
-    view_.usages[file.path].has_predicated_output = has_predicated_output;
+    view_.usages[file.path].first_predicated_version = predicated_version;
+    if (predicated_version != max_position && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
     view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());

@@ -35,6 +35,8 @@ class TaskOutputs {
   void keep_absent_members(const std::string& path, const std::string& staging_path, std::uint64_t position);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
+  /// Call this when FileView::published_position has advanced. See publish_predicated_kind().
+  void publish_predicated_kinds(bool is_epoch_start);
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to
   /// the journal, which lacks those if another machine had rank 0.
   void keep_replaced_inputs();
@@ -89,6 +91,7 @@ class TaskOutputs {
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
   std::set<std::string> store_paths_;    ///< Of the stores that this process has declared while it executed.
   std::deque<LaunchTime> launch_times_;  ///< Of the writer's latest launches with outputs, by position.
+  std::set<std::string> unpublished_kinds_;  ///< The paths for publish_predicated_kinds().
   bool is_journal_private_ = false;
 };
 

@@ -92,10 +92,14 @@ class Cluster(Run):
         files: InitialFiles = None,
         is_working_directory_shared: bool = False,
         is_one_device: bool = False,
+        network: Network | None = None,
     ) -> None:
-        """A shared working directory is a file system of its own, as with NFS, unless `is_one_device`."""
+        """A shared working directory is a file system of its own, as with NFS, unless `is_one_device`.
+
+        A case can create one `Network`, so its further clusters need that `network`.
+        """
         super().__init__(scenario)
-        self.network = Network(node_count)
+        self.network = network or Network(node_count)
         self.node_count = node_count
         self.agents: dict[int, Process] = {}
         self.mount_point = scenario.create_directory(self.directory / "disk")

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <reprise/reprise.hpp>
 #include <sstream>
+#include <vector>
 
 namespace fs = std::filesystem;
 
@@ -25,6 +26,11 @@ int read_at_tile(reprise::ReadWrite<double>, char name) {
   std::string line;
   getline(std::ifstream(std::string(1, name)), line);
   return int(line.size());
+}
+
+int count_at_tile(reprise::ReadWrite<double>, int delay_microseconds) {
+  usleep(delay_microseconds);
+  return int(std::distance(fs::directory_iterator("."), {}));
 }
 
 /// The directory of the barrier is the only entry of REPRISE_DIRECT_PATHS.
@@ -47,6 +53,7 @@ int main(int argument_count, char** arguments) {
   const auto run_step = [&](int microseconds) {
     return runtime.reduce(reprise::Reduction::max, runtime.launch_index<advance>(4, level[tiles], microseconds));
   };
+  std::vector<reprise::Future<int>> counts;
   for (int index = 2; index < argument_count; ++index) {
     std::string name, path, other;
     std::istringstream(arguments[index]) >> name >> path >> other;
@@ -55,8 +62,11 @@ int main(int argument_count, char** arguments) {
     if (name == "tile-out") runtime.launch<write_at_tile>(level[tiles[std::stoi(other)]], index, path);
     if (name == "tile-read")  // The path has one letter.
       std::printf("length %d\n", runtime.wait(runtime.launch<read_at_tile>(level[tiles[std::stoi(other)]], path[0])));
+    if (name == "tile-count")  // The arguments are a tile and a delay.
+      counts.push_back(runtime.launch<count_at_tile>(level[tiles[std::stoi(path)]], std::stoi(other)));
     if (name == "points") runtime.launch_index<write_output>(3, index, path);
     if (name == "skip") runtime.launch_if<write_output>(reprise::Predicate(run_step(0), 1e9), index, path);
+    if (name == "out-if") runtime.launch_if<write_output>(reprise::Predicate(run_step(0), 0.5), index, path);
     if (name == "store") run_step(0), runtime.save_fields(path, {{"level", level}}, {{"index", double(index)}});
     if (name == "load") runtime.load_fields(path, {{"level", level}});
     if (name == "load-index")
@@ -95,4 +105,5 @@ int main(int argument_count, char** arguments) {
       for (int step = 0; step < 10; ++step) runtime.wait(run_step(std::stoi(arguments[1])));
     }
   }
+  for (const auto& count : counts) std::printf("entries %d\n", runtime.wait(count));
 }

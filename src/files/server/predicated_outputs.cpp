@@ -1,0 +1,43 @@
+#include "files/server/predicated_outputs.hpp"
+
+#include <fmt/format.h>
+
+#include "files/server/writer_notes.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// Version 0 names the note of the latest version, which never expires.
+std::string get_kind_note_name(const FileView& view, const std::string& path, std::uint64_t version) {
+  return view.get_note_name(version != 0 ? fmt::format("{}kind-{}", output_note_prefix, version) : "kind", path);
+}
+
+}  // namespace
+
+bool needs_kind_notes(const FileView& view) {
+  return view.role.is_writer() && view.role.are_outputs_synchronous && view.options.writer_notes != nullptr &&
+         !view.options.are_outputs_local;
+}
+
+bool publish_predicated_kind(FileView& view, const std::string& path) {
+  const std::uint64_t version = view.usages[path].output_version;
+  if (version > view.published_position) return false;
+  WriterNotes& notes = *view.options.writer_notes;
+  const std::string name = get_kind_note_name(view, path, 0);
+  // A task that precedes the launch of `version` may be unfinished until the next checkpoint.
+  if (const auto previous = notes.find_note(name, view.role.epoch))
+    notes.publish_note(get_kind_note_name(view, path, previous->at(0)), view.role.epoch, *previous, {version, {}});
+  notes.publish_note(name, view.role.epoch, {version, view.resolve_path(path, false, internal_access).kind});
+  return true;
+}
+
+FileKind find_predicated_kind(const FileView& view, const std::string& path, std::uint64_t version) {
+  for (const std::uint64_t note_version : {std::uint64_t{0}, version}) {
+    const auto note =
+        view.options.writer_notes->find_note(get_kind_note_name(view, path, note_version), view.role.epoch);
+    if (note && note->at(0) == version) return note->at(1);
+  }
+  throw RetryRequest{};
+}
+
+}  // namespace reprise::files
