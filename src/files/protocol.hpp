@@ -181,7 +181,7 @@ enum class Operation : std::uint8_t {
   report_release,         ///< From any node, which releases the launches before the position `value`.
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
-  report_delivered_output,
+  report_delivered_output,    ///< `flags` is 0 if no task has written the requested path.
   finish_output_service,      ///< Returns the result of find_final_outputs(), which the service then delivers.
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
   prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().

@@ -170,7 +170,9 @@ std::optional<std::string> get_requested_output() {
   return send_request({Operation::get_requested_output, {Scope::runtime}}, "").text;
 }
 
-void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
+void report_delivered_output(bool has_version) {
+  send_request({Operation::report_delivered_output, {Scope::runtime}, {}, has_version ? 1 : 0}, "");
+}
 
 std::optional<std::string> finish_output_service() {
   const auto reply = send_request({Operation::finish_output_service, {Scope::runtime}}, "");

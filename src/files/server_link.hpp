@@ -60,7 +60,7 @@ std::vector<OutputChange> take_output_changes(bool is_first_call);
 void report_output_service(bool is_started);
 /// The path of an output that a call needs on this machine. The call waits for report_delivered_output().
 std::optional<std::string> get_requested_output();
-void report_delivered_output();
+void report_delivered_output(bool has_version);
 /// All launches have finished. Returns the path at or below which the caller must deliver the outputs, if there is one.
 std::optional<std::string> finish_output_service();
 // See CheckpointOutputs.

@@ -197,8 +197,9 @@ void OutputPublisher::serve_requests() {
     const std::optional<std::string> path = has_catalog_ ? files::get_requested_output() : std::nullopt;
     if (!path) continue;
     const std::scoped_lock lock(*request_monitor_);
-    if (const VersionPointer version = catalog_.find_last_version(*path)) deliver_versions({version});
-    if (!is_cancelled_) files::report_delivered_output();
+    const VersionPointer version = catalog_.find_last_version(*path);
+    if (version) deliver_versions({version});
+    if (!is_cancelled_) files::report_delivered_output(version != nullptr);
   }
 }
 

@@ -808,7 +808,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       note_output_directories(view_, request.paths[0]);
       return {};
     case Operation::report_delivered_output:
-      view_.output_requests.finish_request();
+      view_.output_requests.finish_request(request.flags != 0);
       return {};
     case Operation::finish_output_service: {
       const std::optional<std::string> path = find_final_outputs(view_);

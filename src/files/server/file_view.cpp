@@ -420,7 +420,8 @@ void FileView::require_local_output(const FileState& file, const Access& access)
   if (options.are_outputs_local) {
     const bool is_declared = changes.contains(file.path);
     const bool may_differ = (is_left_over && get_file_system_key(file.first_path) == 0) ||
-                            (is_declared && is_in_local_directory(*this, file.first_path));
+                            (is_declared && is_in_local_directory(*this, file.first_path)) ||
+                            has_predicated_output(file.first_path, file.version);
     // Rank 0 has fetched its version. The directory of a store may hold just the outputs inside it.
     is_left_over = !role.has_rank_zero && file.kind == FileKind::regular && may_differ &&
                    !has_local_version(*this, file, access.caller.position);
@@ -456,6 +457,7 @@ void FileView::require_delivery(const FileState& file, const Access& access) {
     records.record_output_use();
     output_requests.require_delivery(file);
     if (output_requests.has_missed_delivery(file)) require_final_output(*this, file);
+    check_predicated_output(*this, file);
   }
 }
 

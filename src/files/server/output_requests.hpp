@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <map>
+#include <set>
 
 #include "files/server/file_state.hpp"
 
@@ -36,7 +37,11 @@ class OutputRequests {
     service_count_ += is_started ? 1 : -1;
   }
   [[nodiscard]] const std::string& get_requested_path() const { return request_.first; }
-  void finish_request() {
+  /// Whether the runtime has delivered a version of `path`, which it cannot if all of its tasks were skipped.
+  [[nodiscard]] bool is_written(const std::string& path) const { return written_paths_.contains(path); }
+  void finish_request(bool has_version) {
+    written_paths_.erase(request_.first);
+    if (has_version) written_paths_.insert(request_.first);
     delivered_versions_[request_.first] = request_.second;
     counters_.has_output_request = false;
   }
@@ -51,6 +56,7 @@ class OutputRequests {
   std::optional<std::string> final_path_;
   std::pair<std::string, std::uint64_t> request_;            ///< A path and its version.
   std::map<std::string, std::uint64_t> delivered_versions_;  ///< By path.
+  std::set<std::string> written_paths_;
 };
 
 }  // namespace reprise::files

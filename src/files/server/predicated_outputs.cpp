@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
@@ -38,6 +39,17 @@ FileKind find_predicated_kind(const FileView& view, const std::string& path, std
     if (note && note->at(0) == version) return note->at(1);
   }
   throw RetryRequest{};
+}
+
+void check_predicated_output(const FileView& view, const FileState& file) {
+  if (view.options.writer_notes == nullptr || view.role.epoch == 1 ||
+      !view.has_predicated_output(file.path, file.version) || view.output_requests.is_written(file.path) ||
+      !read_attributes(file.path).exists())
+    return;
+  throw Error(fmt::format(
+      "the program uses {}, whose predicated launches may all have been skipped, so the file may be from another "
+      "branch or a failed epoch. Use another --output-location than local, or put the step in the name",
+      view.format_path(file.path)));
 }
 
 }  // namespace reprise::files

@@ -12,5 +12,8 @@ bool needs_kind_notes(const FileView& view);
 bool publish_predicated_kind(FileView& view, const std::string& path);
 /// Throws RetryRequest until the note for `version` of `path` has arrived.
 FileKind find_predicated_kind(const FileView& view, const std::string& path, std::uint64_t version);
+/// For the writer under `--output-location local`, after the delivery of `file`. Throws Error if its tasks may all have
+/// been skipped, and the real file may be from another branch or a failed epoch.
+void check_predicated_output(const FileView& view, const FileState& file);
 
 }  // namespace reprise::files
