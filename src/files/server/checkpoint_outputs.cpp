@@ -175,6 +175,7 @@ void CheckpointOutputs::add_empty_entry(CheckpointKey checkpoint, const std::str
 }
 
 void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed) try {
+  first_checkpoint_position_ = std::min(first_checkpoint_position_, checkpoint.position);
   const bool is_foreign = is_resumed && is_from_other_machine(checkpoint);
   if (!view_.journal.is_created() && (!is_foreign || view_.usages.empty())) return;
   examine_checkpoints();
@@ -293,6 +294,9 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   keep_output(path, staging_path, [&](CheckpointKey checkpoint) {
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
+  // A branch from an earlier checkpoint needs the list of created outputs.
+  if (first_checkpoint_position_ <= position && !view_.journal.read_note(usage_note_name))
+    view_.journal.write_note(usage_note_name, 1);
   view_.created_outputs.add_output(path, staging_path, position + 1);
   published_outputs_.add_output(path, publication);
   if (view_.options.are_outputs_local) return;

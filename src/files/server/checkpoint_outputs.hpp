@@ -88,6 +88,7 @@ class CheckpointOutputs {
   PublishedOutputs published_outputs_{view_};
   PublicationLog publication_log_{view_.journal, view_.options.working_directory,
                                   [this] { return list_checkpoints(); }};
+  std::uint64_t first_checkpoint_position_ = max_position;
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
   std::set<CheckpointKey> checkpoints_ahead_;
