@@ -1,7 +1,7 @@
 # A task's listing had the output of a skipped launch
 
 Cases: adapters-task-lists-skipped-output, streams-task-listing-stops-at-predicated-output,
-and adapters-task-lists-skipped-output-of-other-machine, which is expected to fail.
+and adapters-task-lists-skipped-output-of-other-machine.
 Found by a model tester of the part `adapters`. A regression against 0.4.0.
 
 **Symptom.** A task counted one dump, although the predicate of its launch was false. The status was 0.
@@ -15,5 +15,4 @@ Found by a model tester of the part `adapters`. A regression against 0.4.0.
 **Mistake of the first fix**, found by a model tester of the part `streams`. On separate disks, that look-up stopped a task that only listed its inputs.
 A machine without rank 0's directory now lists the declared outputs.
 
-**What remains.** Such a machine, and any of several under `local`, still lists a skipped output. Rank 0 would have to send the fate of
-every predicated output to all machines, and keep it in the checkpoints.
+Such a machine now gets [notes of rank 0](open-rows-on-outputs.md) for the predicated ones.
