@@ -86,8 +86,8 @@ class FileView {
     bool is_output_predicated = false;  ///< The task of that output may have been skipped.
     /// From this version on, the output may be missing for that reason.
     std::uint64_t first_predicated_version = max_position;
-    bool holds_outputs = false;          ///< The directory may be one that a task has created for its output.
-    bool was_directory = false;          ///< The real path has been one.
+    bool holds_outputs = false;  ///< The directory may be one that a task has created for its output.
+    bool was_directory = false;  ///< The real path has been one.
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;

@@ -89,8 +89,8 @@ class TaskOutputs {
   std::vector<OutputDeclaration> declared_outputs_;
   /// The originals that the program has read before it became the writer, each with the position of its output.
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
-  std::set<std::string> store_paths_;    ///< Of the stores that this process has declared while it executed.
-  std::deque<LaunchTime> launch_times_;  ///< Of the writer's latest launches with outputs, by position.
+  std::set<std::string> store_paths_;        ///< Of the stores that this process has declared while it executed.
+  std::deque<LaunchTime> launch_times_;      ///< Of the writer's latest launches with outputs, by position.
   std::set<std::string> unpublished_kinds_;  ///< The paths for publish_predicated_kinds().
   bool is_journal_private_ = false;
 };
