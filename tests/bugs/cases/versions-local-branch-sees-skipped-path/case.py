@@ -27,7 +27,8 @@ HISTORIES: list[tuple[dict[str, str], bool, str, str, str, str]] = [
 def check_branches(scenario: Scenario) -> Verdict:
     program = scenario.build_program("file_operations.cpp")
     network = Network(2)
-    for files, is_shared, launch, first_operation, operation, error in HISTORIES[-1 if scenario.is_control else 0 :]:
+    histories = HISTORIES[-1:] if scenario.is_control else HISTORIES
+    for files, is_shared, launch, first_operation, operation, error in histories:
         command = [program, 0, launch, "checkpoint base"]
         run = Cluster(scenario, 2, files, is_shared, network=network)
         require(run.run_to_end(OPTIONS, [*command, first_operation]) == 0, f"the run failed: {run.read_error()}")

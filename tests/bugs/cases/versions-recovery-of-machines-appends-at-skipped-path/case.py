@@ -30,7 +30,8 @@ def check_recoveries(scenario: Scenario) -> Verdict:
         barrier = scenario.create_directory(f"barrier-{location}")
         os.environ["REPRISE_DIRECT_PATHS"] = str(barrier)
         run = Cluster(scenario, 2, files, is_shared, network=network)
-        run.start_nodes(["--placement", "static", "--output-location", location, "--checkpoint-interval", 1000], command)
+        options = ["--placement", "static", "--output-location", location, "--checkpoint-interval", 1000]
+        run.start_nodes(options, command)
         wait_until((barrier / "reached").exists, "the barrier")
         path = run.get_working_directory(0) / "a"
         wait_until(lambda: path.exists() and "appended" in path.read_text(), "the append")
