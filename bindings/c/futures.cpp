@@ -63,6 +63,10 @@ bool exchange_variables(Runtime& runtime, LoopVariables& saved, std::span<const 
   detail::LoopState state{site};
   state.save(saved.counter);
   state.counter_size = state.bytes.size();
+  if (!variables.empty() && variables[0].length == 1) {
+    if (variables[0].type == REPRISE_INT32) state.step = detail::load_value<std::int32_t>(variables[0].data);
+    if (variables[0].type == REPRISE_INT64) state.step = detail::load_value<std::int64_t>(variables[0].data);
+  }
   state.save(saved.bytes);
   std::size_t offset = state.bytes.size() - saved.bytes.size();
   for (const reprise_value& variable : variables) {
@@ -190,6 +194,11 @@ void reprise_register_loop_state(const reprise_value* variables, size_t variable
 
 void reprise_flush_launches() {
   call_runtime(__func__, [](BindingState& state, CallSite) { state.runtime.flush_launches(); });
+}
+
+void reprise_report_progress(int64_t step, int64_t step_count) {
+  call_runtime(__func__,
+               [&](BindingState& state, CallSite site) { state.runtime.report_progress(step, step_count, site); });
 }
 
 void reprise_mark_time() {

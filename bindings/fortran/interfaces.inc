@@ -156,6 +156,11 @@ interface
   subroutine reprise_flush_launches() bind(c)
   end subroutine
 
+  subroutine c_report_progress(step, step_count) bind(c, name='reprise_report_progress')
+    import
+    integer(c_int64_t), value :: step, step_count
+  end subroutine
+
   ! Records, without blocking, the time at which all tasks issued so far have finished.
   subroutine reprise_mark_time() bind(c)
   end subroutine

@@ -27,6 +27,7 @@ module reprise
   public :: reprise_request_checkpoint, reprise_request_named_checkpoint, reprise_register_loop_state
   public :: reprise_declare_input_file, reprise_allocate_scratch, reprise_lock_library, reprise_unlock_library
   public :: reprise_get_cached, reprise_cache_builder, reprise_cache_destructor
+  public :: reprise_report_progress
   public :: reprise_flush_launches, reprise_mark_time, reprise_collect_times, reprise_collect_statistics
 
   ! Types of field elements and results.
@@ -207,6 +208,12 @@ module reprise
   include 'interfaces.inc'
   include 'launch_interface.inc'
   include 'compiler_interfaces.inc'
+
+  ! Tells `reprise status` and the progress line that the program has issued `step` of its `step_count` steps, or of an
+  ! unknown number if that is 0. Does not block.
+  interface reprise_report_progress
+    module procedure report_progress_int32, report_progress_int64
+  end interface
 
 contains
 
@@ -404,6 +411,16 @@ contains
     type(reprise_future), intent(in) :: futures(:)
     type(reprise_future), intent(inout) :: result
     call c_gather(futures, size(futures, kind=c_size_t), result)
+  end subroutine
+
+  subroutine report_progress_int32(step, step_count)
+    integer(c_int32_t), intent(in) :: step, step_count
+    call c_report_progress(int(step, c_int64_t), int(step_count, c_int64_t))
+  end subroutine
+
+  subroutine report_progress_int64(step, step_count)
+    integer(c_int64_t), intent(in) :: step, step_count
+    call c_report_progress(step, step_count)
   end subroutine
 
   ! Blocks, and returns the marks of reprise_mark_time since the previous call, in seconds.

@@ -33,8 +33,8 @@ target_include_directories(reprise_python_module PRIVATE ${PROJECT_SOURCE_DIR}/s
 target_link_libraries(reprise_python_module PRIVATE reprise pybind11::headers)
 set_target_properties(reprise_python_module PROPERTIES OUTPUT_NAME _reprise LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                       CXX_VISIBILITY_PRESET hidden INSTALL_RPATH $ORIGIN/${package_to_library})
-set(package_files __init__.py _conversion.py _environment.py _error_state.py _loop_arrays.py _modules.py _open_files.py
-                  _runtime.py _signature.py _values.py)
+set(package_files __init__.py _array_access.py _conversion.py _environment.py _error_state.py _loop_arrays.py _modules.py
+                  _open_files.py _runtime.py _signature.py _values.py)
 foreach(name ${package_files})
   configure_file(reprise/${name} ${package_directory}/${name} COPYONLY)
   install(FILES reprise/${name} DESTINATION ${site_directory}/reprise)

@@ -58,8 +58,16 @@ void define_handles(py::module_& module) {
       .def_property_readonly("element_count", &Partition::get_element_count)
       .def_property_readonly("whole", &Partition::get_whole);
   py::class_<PythonAccess>(module, "Access", "The elements of a field that a task receives.")
+      .def("__array__",
+           [](const PythonAccess&, const py::args&, const py::kwargs&) {
+             throw py::type_error(
+                 "field[subset] is an access and has no values; pass it to Runtime.read, or index the field with "
+                 "slices");
+           })
       .def_property_readonly("dtype", [](const PythonAccess& access) { return access.field.type->dtype; });
-  py::class_<PythonField>(module, "Field", "A distributed array. Index it with a subset, a subset list or a partition.")
+  py::class_<PythonField>(module, "Field",
+                          "A distributed array. A subset, a subset list or a partition as its index gives an Access, "
+                          "and slices give values.")
       .def(py::init([](std::uint32_t slot, std::uint32_t generation, const py::dtype& dtype) {
         return PythonField{{slot, generation}, &ValueType::get(dtype)};
       }))
@@ -75,17 +83,15 @@ void define_handles(py::module_& module) {
            [](const PythonField& field, const Partition& tiles) {
              return PythonAccess{field, tiles.get_tiles().handle};
            })
-      .def("__getitem__",
-           [](const PythonField&, py::handle key) {
-             throw py::type_error(std::string("a field takes a subset, a subset list or a partition, not ") +
-                                  Py_TYPE(key.ptr())->tp_name + "; see create_range and create_subset");
-           })
+      .def("__getitem__", [](py::handle field, py::handle key) { return field.attr("_read_values")(key); })
       .def_property_readonly("dtype", [](const PythonField& field) { return field.type->dtype; })
       .def_property_readonly(
           "_handle", [](const PythonField& field) { return std::pair(field.handle.slot, field.handle.generation); });
   py::class_<PythonFuture>(module, "Future", "The result of a task, of an index launch or of a reduction.")
       .def("__bool__",
            [](const PythonFuture&) -> bool { throw py::type_error("a future has no truth value; wait for it"); })
+      .def("__array__", [](const PythonFuture&, const py::args&,
+                           const py::kwargs&) { throw py::type_error("a future is no array; wait for it"); })
       .def_property_readonly("dtype", [](const PythonFuture& future) { return future.type->dtype; })
       .def_readonly("_is_list", &PythonFuture::is_list);
 }
@@ -190,6 +196,16 @@ void define_field_calls(RuntimeClass& type) {
            wrap_call<>([](Runtime& runtime, CallSite) { return runtime.is_replaying_legacy_call(); }));
   type.def("_is_replaying_call_before_upgrade",
            wrap_call<>([](Runtime& runtime, CallSite) { return runtime.is_replaying_call_before_upgrade(); }));
+  type.def("_get_field_shape",
+           wrap_call<const PythonField&>([](Runtime& runtime, CallSite site, const PythonField& field) {
+             return runtime.get_field_shape(field.handle, site);
+           }));
+  using Corner = const std::vector<std::size_t>&;
+  type.def("_create_field_box",
+           wrap_call<const PythonField&, Corner, Corner>(
+               [](Runtime& runtime, CallSite site, const PythonField& field, Corner begin, Corner end) {
+                 return runtime.create_field_box(field.handle, begin, end, site);
+               }));
   type.def("_find_box_shape",
            wrap_call<const PythonAccess&>([](Runtime& runtime, CallSite site, const PythonAccess& access) {
              return runtime.find_box_shape(access.field.handle, access.subset, site);
@@ -294,14 +310,21 @@ void define_future_calls(RuntimeClass& type) {
       "flush_launches",
       [](PythonRuntime&) { call_runtime([](Runtime& runtime, CallSite) { runtime.flush_launches(); }); },
       "Starts the tasks launched so far. Call it before a long computation of the program.");
+  type.def("report_progress",
+           wrap_call<Index, Index>([](Runtime& runtime, CallSite site, Index step, Index step_count) {
+             runtime.report_progress(static_cast<std::int64_t>(step.value), static_cast<std::int64_t>(step_count.value),
+                                     site);
+           }),
+           "step"_a, "step_count"_a = 0, "Gives reprise status and the progress line the step. Does not block.");
   // `get_types(bytes)` returns the dtype and the list flag of each future in the restored bytes.
   type.def("_exchange_loop_state",
-           [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures, bool is_restorable,
-              const py::function& get_types) -> py::object {
+           [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, std::int64_t step, Futures futures,
+              bool is_restorable, const py::function& get_types) -> py::object {
              detail::LoopState state{{}, bytes, {}, counter_size};
              state.are_values_equal = are_loop_values_equal;
              state.has_legacy_format = has_legacy_loop_format;
              state.is_restorable = is_restorable;
+             state.step = step;
              const bool has_jumped = call_runtime([&](Runtime& runtime, CallSite site) {
                state.site = site;
                for (const PythonFuture* future : futures) state.futures.push_back(future->future);

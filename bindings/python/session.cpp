@@ -30,7 +30,7 @@ CallSite find_call_site() {
     const char* text = PyUnicode_AsUTF8(code->co_filename);
     if (text == nullptr) PyErr_Clear();
     const std::string_view name = text != nullptr ? text : "a file whose name is not UTF-8";
-    if (!name.ends_with("/reprise/_runtime.py")) {
+    if (!name.ends_with("/reprise/_runtime.py") && !name.ends_with("/reprise/_array_access.py")) {
       auto entry = file_names.find(name);
       if (entry == file_names.end()) entry = file_names.emplace(name).first;
       return {entry->c_str(), static_cast<std::uint32_t>(PyFrame_GetLineNumber(pointer))};

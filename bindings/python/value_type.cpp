@@ -29,6 +29,8 @@ const ValueType& ValueType::get(const py::dtype& dtype) {
   }
   const py::dtype base_dtype = dtype.attr("base");
   ValueType type{id, dtype, base_dtype, dtype.attr("shape").cast<Lengths>(), {}, {size, get_scalar_type(base_dtype)}};
+  type.element.float_scalar =
+      ScalarType{py::module_::import("reprise._values").attr("get_float_scalar_type")(dtype).cast<std::uint8_t>()};
   py::ssize_t stride = size;
   for (const py::ssize_t length : type.shape) type.strides.push_back(stride /= length);
   return value_types.emplace(id, std::move(type)).first->second;

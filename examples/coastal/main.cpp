@@ -186,6 +186,7 @@ void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
     model.advance_step();
     timer.mark_step(step);
+    runtime.report_progress(static_cast<std::int64_t>(step + 1), static_cast<std::int64_t>(arguments.step_count));
     if ((step + 1) % report_interval == 0) print_progress(model);
   }
   // A longer run issues the same launches up to here, so it can resume from this checkpoint.

@@ -36,13 +36,17 @@ enum class ScalarType : std::uint8_t {
 struct ElementType {
   constexpr ElementType() = default;
   constexpr ElementType(std::uint32_t size, ScalarType type = ScalarType::none)
-      : size(size), scalar(type <= ScalarType::uint64 ? type : ScalarType::none), stored_scalar(type) {}
-  /// Ignores `stored_scalar`, so that C and Fortran can pass as bytes the types that they lack.
+      : size(size), scalar(type <= ScalarType::uint64 ? type : ScalarType::none), stored_scalar(type) {
+    if (type == ScalarType::float32 || type == ScalarType::complex64) float_scalar = ScalarType::float32;
+    if (type == ScalarType::float64 || type == ScalarType::complex128) float_scalar = ScalarType::float64;
+  }
+  /// Ignores the last two members, so that C and Fortran can pass as bytes the types that they lack.
   constexpr bool operator==(const ElementType& other) const { return size == other.size && scalar == other.scalar; }
 
   std::uint32_t size = 0;
   ScalarType scalar = ScalarType::none;         ///< `none` unless it can be reduced.
   ScalarType stored_scalar = ScalarType::none;  ///< Any type.
+  ScalarType float_scalar = ScalarType::none;   ///< `float32` or `float64` if the element consists only of those.
 };
 
 namespace detail {

@@ -299,6 +299,10 @@ void reprise_register_loop_state(const reprise_value* variables, size_t variable
 /// before a long computation of the program, on every node.
 void reprise_flush_launches(void);
 
+/// Optional. Tells `reprise status` and the progress line that the program has issued `step` of its `step_count` steps,
+/// or of an unknown number if that is 0. Does not block.
+void reprise_report_progress(int64_t step, int64_t step_count);
+
 /// Records, without blocking, the time at which all tasks issued so far have finished.
 void reprise_mark_time(void);
 /// Blocks, and returns the marks since the previous call in seconds. The array is valid until the next call.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "reprise/data.hpp"
+#include "reprise/detail/float_members.hpp"
 #include "reprise/detail/issue_state.hpp"
 #include "reprise/detail/signature.hpp"
 #include "reprise/error.hpp"
@@ -82,7 +83,7 @@ class Runtime {
   /// A zeroed field whose home partition is `tiles`. `name` appears in errors and reports.
   template <class T>
   Field<T> create_field(std::string_view name, const Partition& tiles, CallSite site = CallSite::get_current()) {
-    return {create_dynamic_field(name, element_type_of<T>, tiles, site)};
+    return {create_dynamic_field(name, detail::get_field_element_type<T>(), tiles, site)};
   }
 
   /// Destruction takes effect in program order: tasks that are already issued are unaffected.
@@ -236,6 +237,9 @@ class Runtime {
 
   // Measurement
 
+  /// Optional. Tells `reprise status` and the progress line that the program has issued `step` of its `step_count`
+  /// steps, or of an unknown number if that is 0. Does not block, and is no part of the stream.
+  void report_progress(std::int64_t step, std::int64_t step_count = 0, CallSite site = CallSite::get_current());
   /// Starts the tasks launched so far, which otherwise wait for some more launches or for a blocking call. Call it
   /// before a long computation of the program, on every node.
   void flush_launches();
@@ -273,6 +277,11 @@ class Runtime {
   /// For a field on a grid of several axes, returns the lengths of the box that `subset` is, with the first axis last,
   /// or only its size if it is no box.
   std::optional<std::vector<std::size_t>> find_box_shape(Handle field, Handle subset, CallSite site);
+  /// The cell counts of the field's grid, with the first axis last, or else its element count.
+  std::vector<std::size_t> get_field_shape(Handle field, CallSite site);
+  /// Creates the subset of a field's cells from `begin` to before `end`, whose axes are those of get_field_shape().
+  Subset create_field_box(Handle field, const std::vector<std::size_t>& begin, const std::vector<std::size_t>& end,
+                          CallSite site);
   /// Whether the next call repeats one that Reprise 0.3 ran, and must pass the same bytes to match the checkpoint.
   bool is_replaying_legacy_call();
   /// The same for Reprise 0.4 and all earlier versions.

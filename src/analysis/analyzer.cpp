@@ -411,7 +411,8 @@ void Analyzer::add_padded_view(std::size_t access_index, Privilege privilege) {
   const std::size_t size = padded->get_stride(max_axis_count);
   draft_.views.push_back(fill != nullptr ? DynamicView{fill, size | OperationPlan::staged_flag}
                                          : DynamicView{padded->memory.data(), size});
-  if (layout_.node_count > 1) plan_views_.push_back({sources != nullptr && plan.is_local ? sources : &plan, 0});
+  if (layout_.node_count > 1 || is_finite_checked_)
+    plan_views_.push_back({sources != nullptr && plan.is_local ? sources : &plan, 0});
   draft_.access_types.push_back({plan.field->type, privilege, padded});
 }
 
@@ -446,9 +447,10 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
     is_plain = is_plain && !is_staged;
     draft_.views.push_back(is_staged ? DynamicView{&plan, plan.element_count | OperationPlan::staged_flag}
                                      : DynamicView{direct_memory, plan.element_count});
-    if (layout_.node_count > 1) plan_views_.push_back({&plan, 0});
+    if (layout_.node_count > 1 || is_finite_checked_) plan_views_.push_back({&plan, 0});
     draft_.access_types.push_back({plan.field->type, privilege});
   }
+  if (is_finite_checked_) store_checked_runs(launch, point.index);
   share_access_types(first_type);
   links_.finish_operation();
   draft_.operations.push_back({.is_index = launch.is_index(),
@@ -468,6 +470,18 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
                                .views = nullptr,
                                .access_types = nullptr});
   if (!task.is_internal) ++draft_.task_count;
+}
+
+void Analyzer::store_checked_runs(LaunchView launch, std::uint32_t point) {
+  const std::span plans = std::span(plan_views_).last(launch.get_access_count());
+  for (std::size_t index = 0; index < plans.size(); ++index) {
+    auto& runs = static_cast<AccessPlan*>(plans[index].data)->checked_runs;
+    if (runs) continue;
+    const std::uint32_t key = registry_.resolve_point(launch.get_access(index).get_subset_key(), point);
+    std::vector<IndexRange> buffer;
+    const std::span<const IndexRange> subset_runs = registry_.get_subset(key).indices.read_runs(buffer);
+    runs = std::make_unique<std::vector<IndexRange>>(subset_runs.begin(), subset_runs.end());
+  }
 }
 
 void Analyzer::share_access_types(std::size_t first) {

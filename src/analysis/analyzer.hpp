@@ -13,13 +13,14 @@ namespace reprise {
 class Analyzer {
  public:
   Analyzer(const Registry& registry, LocalData& local_data, NodeLayout layout, std::uint32_t worker_count,
-           std::uint32_t window_size, std::size_t strip_bytes, bool is_checked)
+           std::uint32_t window_size, std::size_t strip_bytes, bool is_checked, bool is_finite_checked)
       : registry_(registry),
         local_data_(local_data),
         layout_(layout),
         worker_count_(worker_count),
         strip_bytes_(strip_bytes),
         is_checked_(is_checked),
+        is_finite_checked_(is_finite_checked),
         links_(DependenceGraphBuilder::Scope::fragment, window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
@@ -85,6 +86,8 @@ class Analyzer {
   void add_padded_view(std::size_t access_index, Privilege privilege);
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
   /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
+  /// Sets AccessPlan::checked_runs for the accesses of the task that was just added.
+  void store_checked_runs(LaunchView launch, std::uint32_t point);
   void share_access_types(std::size_t first);
   void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
   /// The operation depends on `used_slice` instead of `slice` if that is set.
@@ -109,6 +112,7 @@ class Analyzer {
   std::uint32_t worker_count_;
   std::size_t strip_bytes_;
   bool is_checked_;
+  bool is_finite_checked_;
   std::map<std::uint64_t, Chain> chains_;  ///< By encoded placement.
   std::uint64_t recording_count_ = 0;
 

@@ -30,6 +30,8 @@ struct AccessPlan : Pooled<AccessPlan> {
   /// The remote slices in view order, so a remote halo needs no gathering.
   std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
   std::unique_ptr<PaddedView> padded_view;    ///< Replaces `view_segments` for a padded tile or an interior.
+  /// The elements of the view, for FiniteTaskCheck. Workers must not read an IndexSet, which may be packed.
+  std::unique_ptr<std::vector<IndexRange>> checked_runs;
   // The plans of one subset form a list.
   AccessPlan* previous = nullptr;
   AccessPlan* next = nullptr;

@@ -97,7 +97,7 @@ struct OperationPlan {
   }
 
   static constexpr std::size_t staged_flag = std::size_t{1} << 63;
-  /// Only in a run of several nodes, where the balancer needs it.
+  /// Only in a run of several nodes, where the balancer needs it, and with `--check-finite`.
   [[nodiscard]] const AccessPlan& get_access_plan(std::size_t access) const {
     return *static_cast<const AccessPlan*>(views[plan_offset + access].data);
   }

@@ -21,8 +21,8 @@ struct NodeOptions {
 /// `reprise node`.
 [[noreturn]] void run_node(const RunOptions& options, const NodeOptions& node_options);
 
-/// `reprise status`.
-int print_status(const std::string& run_directory, bool is_json);
+/// `reprise status`. With `is_watching`, it repeats until the run has ended.
+int print_status(const std::string& run_directory, bool is_json, bool is_watching);
 
 /// Returns the content of a `--secret-file`. Throws if it is too short, or if other users can read it.
 std::string read_secret(const std::string& path);

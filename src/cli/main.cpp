@@ -89,6 +89,11 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->excludes("--sequential");
   command.add_flag("--checked", options.is_checked,
                    "Fail if a task accesses memory outside its views, or writes a read view");
+  auto* check_finite = command.add_flag("--check-finite", options.is_finite_checked,
+                                        "Fail at the first task that turns a finite element into NaN or infinity");
+  command.add_option("--allow-non-finite", options.non_finite_names, "The tasks and fields that --check-finite skips")
+      ->type_name("NAME,...")
+      ->needs(check_finite);
   command.add_flag("--portable-math", options.is_math_portable,
                    "Use the math functions without FMA, which give equal bits on all x86-64 CPUs");
   command
@@ -222,11 +227,14 @@ void add_collect_command(CLI::App& app, int& exit_status) {
 }
 
 void add_status_command(CLI::App& app, int& exit_status) {
-  auto* command = app.add_subcommand("status", "Show the epoch, the last checkpoint and the nodes of a run");
+  auto* command = app.add_subcommand("status", "Show the progress, the last checkpoint and the nodes of a run");
   auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
   auto* json = command->add_flag("--json")->description("Print one line of JSON");
-  command->callback(
-      [=, &exit_status] { exit_status = print_status(run_directory->as<std::string>(), !json->empty()); });
+  auto* watch = command->add_flag("--watch")->description(
+      "Repeat every 2 s until the run ends, with each node's load, the checkpoint's age and recent failures");
+  command->callback([=, &exit_status] {
+    exit_status = print_status(run_directory->as<std::string>(), !json->empty(), !watch->empty());
+  });
 }
 
 void add_checkpoints_command(CLI::App& app) {

@@ -103,6 +103,8 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   runtime.is_sequential = options.is_sequential;
   runtime.is_profiling = options.is_profiling;
   runtime.is_checked = options.is_checked;
+  runtime.is_finite_checked = options.is_finite_checked;
+  runtime.non_finite_names = options.non_finite_names;
   runtime.is_placement_static = options.placement == "static";
   runtime.is_tracing = options.tracing == "on";
   agent.task_thread_count = choose_task_thread_count(options, core_count / colocated_count);

@@ -19,6 +19,8 @@ struct RunOptions {
   bool is_sequential = false;
   bool is_profiling = false;
   bool is_checked = false;
+  bool is_finite_checked = false;
+  std::string non_finite_names;
   std::string tracing = "on";
   std::string placement = "auto";
   std::string transport = "auto";

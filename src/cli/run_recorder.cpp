@@ -6,9 +6,11 @@
 
 #include <csignal>
 #include <cstring>
+#include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cli/progress_format.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/recovery_timer.hpp"
 #include "cluster/system/child_process.hpp"
@@ -21,6 +23,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::chrono::seconds progress_interval(10);
+constexpr std::chrono::seconds status_interval(1);
 
 std::string format_json(const Json& document) {
   return document.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -38,6 +41,7 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
   const Json previous = Json::parse(previous_file, nullptr, false);
   if (previous.is_object()) {
     status_.last_acknowledged_position = previous.value("last_acknowledged_position", std::uint64_t{0});
+    checkpoint_time_ = previous.value("checkpoint_time", std::int64_t{0});
   }
   status_.state = "starting";
   record(status_);
@@ -68,13 +72,26 @@ void RunRecorder::handle(const cluster::LogMessage& message) {
 }
 
 void RunRecorder::handle(const cluster::Progress& progress) {
+  print_progress(progress);
+  // A new process reports no step during its set-up.
+  const StepProgress steps =
+      progress.steps.step < 0 ? StepProgress{progress_.steps.step, progress_.steps.step_count} : progress.steps;
+  progress_ = progress;
+  progress_.steps = steps;
+  const bool has_measurement = steps.step >= 0 || !progress.load_percents.empty();
+  if (has_measurement && std::chrono::steady_clock::now() - status_time_ >= status_interval) write_status();
+}
+
+void RunRecorder::print_progress(const cluster::Progress& progress) {
   const auto now = std::chrono::steady_clock::now();
   if (options_.is_quiet || now - progress_time_ < progress_interval) return;
   const std::uint64_t new_task_count = progress.task_position - std::min(progress.task_position, progress_position_);
   const std::uint64_t run_task_count = progress.report.tasks_analyzed + progress.report.tasks_replayed;
-  std::string text = fmt::format("reprise: {} tasks {}, {:.0f} tasks/s", progress.task_position,
-                                 progress.is_fast_forwarding ? "fast-forwarded" : "issued",
-                                 static_cast<double>(new_task_count) / to_seconds(now - progress_time_));
+  std::string text =
+      fmt::format("reprise: {}{} tasks {}, {:.0f} tasks/s",
+                  progress.steps.step < 0 ? "" : describe_progress(encode_progress(progress.steps)) + "; ",
+                  progress.task_position, progress.is_fast_forwarding ? "fast-forwarded" : "issued",
+                  static_cast<double>(new_task_count) / to_seconds(now - progress_time_));
   if (run_task_count != 0) {
     text += fmt::format(", {:.2f}% replayed", 100 * static_cast<double>(progress.report.tasks_replayed) /
                                                   static_cast<double>(run_task_count));
@@ -90,6 +107,7 @@ void RunRecorder::handle(const cluster::Progress& progress) {
 }
 
 void RunRecorder::handle(const cluster::RunStatus& status) {
+  if (status.last_acknowledged_position > status_.last_acknowledged_position) checkpoint_time_ = std::time(nullptr);
   const std::uint64_t position = std::max(status.last_acknowledged_position, status_.last_acknowledged_position);
   // The other nodes have missed the outcome of a coordinator that was cut off, and write the files again.
   if (outcome_ && outcome_->epoch != 0 && status.epoch > outcome_->epoch) outcome_.reset();
@@ -160,6 +178,10 @@ void RunRecorder::write_status() {
                                      {"adjacent_machine_count", losses->adjacent_machine_count},
                                      {"failure_domains", losses->failure_domains}};
   }
+  if (checkpoint_time_ != 0) document["checkpoint_time"] = checkpoint_time_;
+  document["progress"] = encode_progress(progress_.steps);
+  document["load_percents"] = progress_.load_percents;
+  status_time_ = std::chrono::steady_clock::now();
   if (!status_.active_nodes.empty()) previous_hosts_.clear();
   if (!previous_hosts_.empty()) document["previous_hosts"] = previous_hosts_;
   replace_file(status_directory_ / "status.json", format_json(document));

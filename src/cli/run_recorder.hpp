@@ -37,6 +37,7 @@ class RunRecorder {
   void handle(const cluster::RunStatus& status);
   void handle(const Diagnostics& diagnostics);
   void handle(const cluster::Outcome& outcome);
+  void print_progress(const cluster::Progress& progress);
   void write_status();
   void write_report() const;
 
@@ -48,6 +49,9 @@ class RunRecorder {
   cluster::RunStatus status_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   std::uint64_t progress_position_ = 0;
+  cluster::Progress progress_;
+  std::chrono::steady_clock::time_point status_time_;  ///< Of the last write_status().
+  std::int64_t checkpoint_time_ = 0;  ///< When the last checkpoint was acknowledged, as a Unix time; 0 if unknown.
   std::optional<cluster::Outcome> outcome_;
   bool has_sigterm_ = false;
 };

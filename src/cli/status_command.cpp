@@ -1,11 +1,16 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
+#include <ctime>
+#include <deque>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "checkpoint/stored_state.hpp"
 #include "cli/commands.hpp"
+#include "cli/progress_format.hpp"
 #include "cli/run_directory.hpp"
 
 namespace reprise::cli {
@@ -18,7 +23,12 @@ Json list_nodes(const Json& file, const std::string& run_state, bool is_active) 
   Json nodes = Json::array();
   for (const Json& host : file.at("hosts")) {
     const char* state = file.at("epoch") == 0 ? "starting" : "failed";
-    nodes.push_back({{"index", nodes.size()}, {"host", host}, {"state", state}, {"pid", nullptr}, {"rank", nullptr}});
+    nodes.push_back({{"index", nodes.size()},
+                     {"host", host},
+                     {"state", state},
+                     {"pid", nullptr},
+                     {"rank", nullptr},
+                     {"load_percent", nullptr}});
   }
   for (const std::size_t id : file.at("spares")) nodes.at(id)["state"] = active_nodes.empty() ? "waiting" : "spare";
   for (std::size_t rank = 0; rank < active_nodes.size(); ++rank) {
@@ -26,7 +36,27 @@ Json list_nodes(const Json& file, const std::string& run_state, bool is_active) 
     node.update({{"state", run_state}, {"rank", rank}});
     if (const Json& pid = file.at("pids").at(rank); is_active && pid != 0) node["pid"] = pid;
   }
+  for (const Json& load : file.value("load_percents", Json::array())) {
+    const std::size_t id = load.at(0);
+    if (id < nodes.size() && nodes[id].at("state") == "running") nodes[id]["load_percent"] = load.at(1);
+  }
   return nodes;
+}
+
+/// The last lines of the log, which name each failure with its time and cause.
+Json read_recent_messages(const Path& directory) {
+  constexpr std::size_t message_count = 5;
+  constexpr std::streamoff max_bytes = 16 << 10;
+  std::ifstream log(directory / "reprise.log", std::ios::ate);
+  const std::streamoff begin = std::max<std::streamoff>(log.tellg(), max_bytes) - max_bytes;
+  std::string line;
+  if (log.seekg(begin) && begin != 0) std::getline(log, line);
+  std::deque<std::string> lines;
+  while (std::getline(log, line)) {
+    lines.push_back(line);
+    if (lines.size() > message_count) lines.pop_front();
+  }
+  return lines;
 }
 
 /// Returns null if `directory` has no status.
@@ -43,6 +73,13 @@ Json read_status(const Path& directory) {
   for (const char* key : {"message", "epoch", "last_acknowledged_position", "etcd_nodes"}) status[key] = file.at(key);
   status["survivable_losses"] = state == "running" ? file.value("survivable_losses", Json()) : Json();
   status["nodes"] = list_nodes(file, state, is_active);
+  status["progress"] = file.value("progress", Json());
+  if (state != "running" && state != "finished" && !status["progress"].is_null())
+    status["progress"].update({{"steps_per_second", nullptr}, {"remaining_seconds", nullptr}});
+  const std::int64_t checkpoint_time = file.value("checkpoint_time", std::int64_t{0});
+  status["checkpoint_age_seconds"] =
+      checkpoint_time == 0 ? Json() : Json(std::max<std::int64_t>(std::time(nullptr) - checkpoint_time, 0));
+  status["recent_messages"] = read_recent_messages(directory);
   return status;
 }
 
@@ -83,7 +120,10 @@ Json recover_status(const Path& run_directory) {
           {"last_acknowledged_position", decode_commit_record(state.record).value_or(CommitRecord{}).id.task_count},
           {"etcd_nodes", Json::array()},
           {"survivable_losses", nullptr},
-          {"nodes", Json::array()}};
+          {"nodes", Json::array()},
+          {"progress", nullptr},
+          {"checkpoint_age_seconds", nullptr},
+          {"recent_messages", read_recent_messages(run_directory)}};
 }
 
 std::string describe_losses(const Json& losses) {
@@ -103,9 +143,7 @@ std::string format_cell(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-}  // namespace
-
-int print_status(const std::string& run_directory, bool is_json) {
+Json find_run_status(const std::string& run_directory) {
   Json status = read_status(run_directory);
   // A launcher removes the nodes' files, so they are of a later command. Version 0.4.0 left them, with a lower epoch.
   if (Json merged = merge_node_statuses(run_directory);
@@ -113,23 +151,49 @@ int print_status(const std::string& run_directory, bool is_json) {
     status = std::move(merged);
   if (status.is_null()) status = recover_status(run_directory);
   if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
-  if (is_json) {
-    fmt::print("{}\n", status.dump());
-    return 0;
-  }
+  return status;
+}
+
+void print_text(const Json& status, bool is_detailed) {
   const std::uint64_t position = status.at("last_acknowledged_position");
-  fmt::print("{}, epoch {}, {}\n", format_cell(status.at("state")), format_cell(status.at("epoch")),
-             position == 0 ? "no checkpoint" : fmt::format("last checkpoint at task {}", position));
+  std::string checkpoint = position == 0 ? "no checkpoint" : fmt::format("last checkpoint at task {}", position);
+  if (const Json& age = status.at("checkpoint_age_seconds"); is_detailed && position != 0 && !age.is_null())
+    checkpoint += ", " + describe_seconds(age) + " ago";
+  fmt::print("{}, epoch {}, {}\n", format_cell(status.at("state")), format_cell(status.at("epoch")), checkpoint);
+  if (const Json& progress = status.at("progress"); !progress.is_null())
+    fmt::print("{}\n", describe_progress(progress));
   if (const std::string message = status.at("message"); !message.empty()) fmt::print("{}\n", message);
   if (const Json& losses = status.at("survivable_losses"); !losses.is_null())
     fmt::print("{}\n", describe_losses(losses));
-  constexpr const char* row_format = "{:>5}  {:>5}  {:<11}  {:>8}  {}\n";
-  fmt::print(row_format, "node", "rank", "state", "pid", "host");
+  constexpr const char* row_format = "{:>5}  {:>5}  {:<11}  {:>8}{}  {}\n";
+  fmt::print(row_format, "node", "rank", "state", "pid", is_detailed ? "  load" : "", "host");
   for (const Json& node : status.at("nodes")) {
+    const Json& load = node.at("load_percent");
     fmt::print(row_format, format_cell(node.at("index")), format_cell(node.at("rank")), format_cell(node.at("state")),
-               format_cell(node.at("pid")), format_cell(node.at("host")));
+               format_cell(node.at("pid")),
+               is_detailed ? fmt::format("{:>6}", load.is_null() ? "-" : load.dump() + '%') : "",
+               format_cell(node.at("host")));
   }
-  return 0;
+  if (const std::vector<std::string> messages = status.at("recent_messages"); is_detailed && !messages.empty())
+    fmt::print("recent messages:\n  {}\n", fmt::join(messages, "\n  "));
+}
+
+}  // namespace
+
+int print_status(const std::string& run_directory, bool is_json, bool is_watching) {
+  constexpr std::chrono::seconds watch_interval(2);
+  for (bool is_first = true;; is_first = false) {
+    const Json status = find_run_status(run_directory);
+    if (is_json) {
+      fmt::print("{}\n", status.dump(-1, ' ', false, Json::error_handler_t::replace));
+    } else {
+      if (is_watching) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : is_first ? "" : "\n");
+      print_text(status, is_watching);
+    }
+    const std::string state = status.at("state");
+    if (!is_watching || is_final_state(state) || state == "interrupted" || std::fflush(stdout) != 0) return 0;
+    std::this_thread::sleep_for(watch_interval);
+  }
 }
 
 }  // namespace reprise::cli

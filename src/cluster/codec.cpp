@@ -68,7 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, 
                                    terminating_count, failed_metadata_store_members, storage_status, storage_progress,
                                    is_all_standing_by, standby_state, is_shared_state_visible, sharing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
-                                   checkpoint_cost)
+                                   checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)
@@ -78,7 +78,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch, is_unconfirmed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines, branch, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report, steps, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_machine_count, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses)

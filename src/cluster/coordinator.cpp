@@ -77,7 +77,8 @@ void Coordinator::handle_tick() {
   }
   const NodeReport& report = program_.get_node_report();
   const SubtreeState total = member_.aggregate_subtree();
-  node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report});
+  node_.host.emit_event(
+      Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress, total.load_percents});
   if (schedule_ && !handover_cause_ &&
       schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
     program_.request_checkpoint();
@@ -211,6 +212,8 @@ void Coordinator::check_end(const SubtreeState& total) {
   const bool may_drop_output = outcome->is_stopped && is_recovering_ && state_.sequence == 1 && !state_.is_acknowledged;
   if (!output_.flush(outcome->exit_status == 0) && !may_drop_output) return announce_restore();
   outcome->report = total.report;
+  const NodeReport& report = program_.get_node_report();
+  node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress});
   merge_reports(outcome->report, {.peak_rss_bytes = state_.history.peak_rss_bytes});
   outcome->recoveries = state_.history.recoveries;
   outcome_ = std::move(outcome);

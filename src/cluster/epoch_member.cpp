@@ -46,6 +46,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
   total.checkpoint_cost += part.checkpoint_cost;
+  std::ranges::copy(part.load_percents, std::back_inserter(total.load_percents));
   merge_reports(total.report, part.report);
 }
 
@@ -368,6 +369,8 @@ SubtreeState EpochMember::aggregate_subtree() const {
     program_->fill_progress(total.progress);
     total.report = program_->get_run_report();
     total.checkpoint_cost = program_->get_checkpoint_cost();
+    if (const std::int32_t load = program_->get_node_report().load_percent; load >= 0)
+      total.load_percents.emplace_back(node_.config.id, load);
   } else {
     total.progress.standby_state = get_standby_state();
     total.progress.is_shared_state_visible = is_shared_state_visible_;

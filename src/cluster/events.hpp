@@ -23,6 +23,8 @@ struct Progress {
   std::uint64_t task_position = 0;
   bool is_fast_forwarding = false;
   RunReport report;
+  StepProgress steps{};
+  std::vector<std::pair<NodeId, std::int32_t>> load_percents{};
 };
 /// What the run could lose at once, with the disks, and go on from its last checkpoint.
 struct SurvivableLosses {

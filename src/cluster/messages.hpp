@@ -416,8 +416,9 @@ struct SubtreeState {
   Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
   SubtreeProgress progress;
   RunReport report;
-  Duration heartbeat_delay{0};  ///< The highest of any node.
-  Duration checkpoint_cost{0};  ///< The sum over the nodes.
+  Duration heartbeat_delay{0};                                   ///< The highest of any node.
+  Duration checkpoint_cost{0};                                   ///< The sum over the nodes.
+  std::vector<std::pair<NodeId, std::int32_t>> load_percents{};  ///< Of the active nodes that know theirs.
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {

@@ -115,6 +115,20 @@ ViewShape GhostLayout::get_shape(std::uint32_t tile) const {
   return shape;
 }
 
+ViewShape::Coordinates GhostLayout::find_cell(std::size_t element) const {
+  const std::uint32_t tile = find_tile(offsets_, element);
+  const ViewShape shape = get_shape(tile);
+  ViewShape::Coordinates cell = shape.begin;
+  auto ordinal = static_cast<std::int64_t>(element - offsets_[tile]);
+  for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
+    const std::int64_t padding = shape.keeps_ghost_cells ? shape.begin[axis] - shape.padded_begin[axis] : 0;
+    const std::int64_t length = shape.end[axis] - shape.begin[axis] + 2 * padding;
+    cell[axis] = std::clamp(cell[axis] + ordinal % length - padding, shape.begin[axis], shape.end[axis] - 1);
+    ordinal /= length;
+  }
+  return cell;
+}
+
 void GhostLayout::spread_tile(std::uint32_t tile, std::span<std::byte> memory, std::size_t element_size) const {
   std::size_t count = offsets_[tile + 1] - offsets_[tile];
   std::vector<IndexRange> rows;

@@ -35,6 +35,8 @@ class GhostLayout {
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
 
   [[nodiscard]] ViewShape get_shape(std::uint32_t tile) const;
+  /// The coordinates of an element of a grid. For a ghost cell that is an element, those of the nearest owned cell.
+  [[nodiscard]] ViewShape::Coordinates find_cell(std::size_t element) const;
   /// Elements in exactly those tiles from which `tile` has ghost cells.
   [[nodiscard]] const IndexSet& get_neighborhood(std::uint32_t tile) const { return neighborhoods_[tile]; }
   [[nodiscard]] GhostCells list_ghost_cells(std::uint32_t tile) const;

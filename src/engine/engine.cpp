@@ -35,6 +35,7 @@ ExecutionOptions get_execution_options(Stream& stream) {
           .checkpoints = context.checkpoints.get(),
           .profiler = stream.diagnostics.get_profiler(),
           .is_checked = options.is_checked,
+          .finite_check = stream.finite_check.get(),
           .strip_bytes = options.strip_bytes};
 }
 
@@ -46,7 +47,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
       local_data_(stream.registry, stream.tile_map, stream.layout),
       analyzer_(stream.registry, local_data_, stream.layout, stream.context.options.worker_count,
                 get_window_size(stream.context.options), stream.context.options.strip_bytes,
-                stream.context.options.is_checked),
+                stream.context.options.is_checked, stream.finite_check != nullptr),
       replayer_(analyzer_, local_data_,
                 {.is_enabled = !stream.context.options.is_replay_disabled,
                  // A launch that runs here takes about four times more memory recorded than as words.

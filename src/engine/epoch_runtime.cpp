@@ -88,8 +88,10 @@ void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
   engine_.on_tick(now, idle_duration);
   if (load_monitor_) load_monitor_->make_progress();
   if (placement_controller_) placement_controller_->on_tick(now);
-  if (stream_.is_report_due(now)) count_field_bytes();
-  stream_.report_periodically(now);
+  const bool is_report_due = stream_.is_report_due(now);
+  if (is_report_due) count_field_bytes();
+  stream_.report_periodically(now,
+                              is_report_due ? std::min(stream_.position, get_executor().get_oldest_position()) : 0);
 }
 
 void EpochRuntime::count_field_bytes() {

@@ -154,8 +154,9 @@ void OperationIssuer::open_gate(std::uint64_t index) {
   if (options_.profiler != nullptr) options_.profiler->record_gate(index);
   Operation& operation = scheduler_.get_operation(index);
   if (--operation.gate_count != 0) return;
-  // The checked mode needs whole tiles.
-  if (operation.plan->is_chained && !options_.is_checked) scheduler_.get_chains().open_gate(operation);
+  // The checked mode and the finite check need whole tiles.
+  if (operation.plan->is_chained && !options_.is_checked && options_.finite_check == nullptr)
+    scheduler_.get_chains().open_gate(operation);
   scheduler_.activate(operation);
 }
 

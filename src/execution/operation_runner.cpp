@@ -1,6 +1,7 @@
 #include "execution/operation_runner.hpp"
 
 #include "data/reduction.hpp"
+#include "diagnostics/finite_check.hpp"
 #include "execution/spin_lock.hpp"
 #include "stream/future_state.hpp"
 
@@ -94,6 +95,29 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
   std::string().swap(message);
 }
 
+inline void OperationRunner::invoke_planned_task(const OperationInput& input, TaskContext& context) const {
+  const OperationPlan& plan = *input.plan;
+  if (plan.has_output) {
+    invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
+  } else {
+    invoke_task(*plan.task, context, plan.is_index, options_.is_checked, plan.discards_ghost_cells);
+  }
+}
+
+void OperationRunner::invoke_with_finite_check(const OperationInput& input, TaskContext& context) const {
+  const OperationPlan& plan = *input.plan;
+  std::vector<ViewOrigin> origins(plan.access_count);
+  for (std::size_t access = 0; access < origins.size(); ++access)
+    origins[access] = {plan.get_access_plan(access).field->slot, *plan.get_access_plan(access).checked_runs};
+  const FiniteTaskCheck check(*options_.finite_check, *plan.task, context, std::move(origins), input.position);
+  invoke_planned_task(input, context);
+  try {
+    check.check_written_views();
+  } catch (const Error&) {
+    throw_task_error(*plan.task, context, plan.is_index);
+  }
+}
+
 void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scratch) {
   const OperationPlan& plan = *input.plan;
   const bool has_staged_output = stage_views(plan, scratch);
@@ -102,11 +126,8 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   context.result = &scratch.bytes;
   store_atomically(active_task.position, input.position);
   const bool is_skipped = skip_task(*plan.task, context);
-  if (!is_skipped && plan.has_output) {
-    invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
-  } else if (!is_skipped) {
-    invoke_task(*plan.task, context, plan.is_index, options_.is_checked, plan.discards_ghost_cells);
-  }
+  if (!is_skipped)
+    options_.finite_check == nullptr ? invoke_planned_task(input, context) : invoke_with_finite_check(input, context);
   if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
   for (std::size_t access = 0; has_staged_output && access < plan.access_count; ++access) {
     const Privilege privilege = plan.access_types[access].privilege;

@@ -12,6 +12,8 @@
 
 namespace reprise {
 
+class FiniteCheck;
+
 struct ExecutionOptions {
   NodeLayout layout;
   std::uint32_t worker_count = 1;
@@ -23,6 +25,7 @@ struct ExecutionOptions {
   CheckpointService* checkpoints = nullptr;
   Profiler* profiler = nullptr;  ///< Optional.
   bool is_checked = false;
+  const FiniteCheck* finite_check = nullptr;  ///< Optional.
   std::size_t strip_bytes = 0;
 };
 
@@ -91,6 +94,8 @@ class OperationRunner {
   };
 
   void run_task(const OperationInput& input, WorkerScratch& scratch);
+  void invoke_planned_task(const OperationInput& input, TaskContext& context) const;
+  [[gnu::noinline]] void invoke_with_finite_check(const OperationInput& input, TaskContext& context) const;
   void send_reduction(const OperationInput& input, std::size_t access, bool is_skipped, WorkerScratch& scratch);
   /// Delivers `scratch.bytes`.
   void post_result(Result result, WorkerScratch& scratch);

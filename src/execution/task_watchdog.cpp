@@ -183,6 +183,14 @@ bool is_any_task_running() {
                              [](WatchedThread& thread) { return load_running_task(*thread.task).type != nullptr; });
 }
 
+double sample_busy_fraction() {
+  ThreadRegistry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  const auto busy_count = std::ranges::count_if(
+      registry.threads, [](WatchedThread& thread) { return load_atomically(thread.task->type) != nullptr; });
+  return static_cast<double>(busy_count) / static_cast<double>(std::max<std::size_t>(registry.threads.size(), 1));
+}
+
 std::optional<TaskSample> sample_longest_task(Duration now) {
   ThreadRegistry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);

@@ -10,6 +10,8 @@ namespace reprise {
 
 /// Whether a registered thread is in a task. Thread-safe.
 bool is_any_task_running();
+/// The share of the registered threads that are in a task. Thread-safe.
+double sample_busy_fraction();
 /// Makes the tasks of the calling thread visible to sample_longest_task(), until the thread ends.
 void register_task_thread();
 

@@ -6,24 +6,6 @@
 #include "runtime/frontend.hpp"
 
 namespace reprise {
-namespace {
-
-ViewShape::Coordinates find_cell(const GhostLayout& grid, std::size_t element) {
-  const std::uint32_t tile = find_tile(grid.get_offsets(), element);
-  const ViewShape shape = grid.get_shape(tile);
-  ViewShape::Coordinates cell = shape.begin;
-  auto ordinal = static_cast<std::int64_t>(element - grid.get_offsets()[tile]);
-  for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
-    const std::int64_t padding = shape.keeps_ghost_cells ? shape.begin[axis] - shape.padded_begin[axis] : 0;
-    const std::int64_t length = shape.end[axis] - shape.begin[axis] + 2 * padding;
-    cell[axis] = std::clamp(cell[axis] + ordinal % length - padding, shape.begin[axis], shape.end[axis] - 1);
-    ordinal /= length;
-  }
-  return cell;
-}
-
-}  // namespace
-
 Handle Runtime::find_field(std::string_view name, CallSite site) {
   const Registry& registry = frontend_->registry;
   std::vector<Handle> fields = registry.list_live_fields();
@@ -41,6 +23,15 @@ std::vector<std::size_t> Runtime::get_tile_sizes(Handle field, CallSite site) {
   return sizes;
 }
 
+std::vector<std::size_t> Runtime::get_field_shape(Handle field, CallSite site) {
+  get_element_type(field, site);  // Refuses a handle that is not live.
+  const FieldEntry& entry = frontend_->registry.get_field(frontend_->registry.find_field_key(field));
+  if (!entry.ghost_layout || entry.ghost_layout->get_axes().empty()) return {entry.offsets.back()};
+  std::vector<std::size_t> shape;
+  for (const GridAxis& axis : entry.ghost_layout->get_axes()) shape.insert(shape.begin(), axis.cell_count);
+  return shape;
+}
+
 std::optional<std::vector<std::size_t>> Runtime::find_box_shape(Handle field, Handle subset, CallSite site) {
   get_element_type(field, site);  // Refuses a handle that is not live.
   const Registry& registry = frontend_->registry;
@@ -50,8 +41,8 @@ std::optional<std::vector<std::size_t>> Runtime::find_box_shape(Handle field, Ha
   const IndexSet& indices = registry.get_subset(subset_key).indices;
   if (indices.get_size() == 0 || indices.get_bounds().end > grid->get_offsets().back()) return std::nullopt;
 
-  const ViewShape::Coordinates begin = find_cell(*grid, indices.get_first_index());
-  ViewShape::Coordinates end = find_cell(*grid, indices.get_runs().back().end - 1);
+  const ViewShape::Coordinates begin = grid->find_cell(indices.get_first_index());
+  ViewShape::Coordinates end = grid->find_cell(indices.get_runs().back().end - 1);
   std::vector<std::size_t> shape;
   for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
     end[axis] = std::max(begin[axis], end[axis] + 1);

@@ -60,7 +60,8 @@ void ProcessLifecycle::demote_process() {
 void ProcessLifecycle::continue_fast_forward() {
   while (stream_.context.followed_checkpoint && resumer_.is_target_reached()) stand_by();
   if (resumer_.is_target_reached()) restore_checkpoint();
-  if (++skipped_boundary_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
+  if (++skipped_boundary_count_ % 1024 == 0)
+    stream_.report_periodically(stream_.context.clock->get_time(), stream_.position);
 }
 
 void ProcessLifecycle::restore_checkpoint() {

@@ -83,6 +83,17 @@ void finish_at_exit(int exit_status, void* /*argument*/) {
   }
 }
 
+void record_step(detail::Frontend& frontend, std::int64_t step, std::int64_t step_count) {
+  if (frontend.context.options.node_index != 0 || frontend.is_following())
+    return frontend.step_meter.skip_to_step(step, step_count);
+  const std::uint64_t position = frontend.position + frontend.get_backend().count_unreleased_positions();
+  frontend.step_meter.add_step(step, step_count, position);
+  // The runtime reports whenever it has control. If it has long had none, the program's own code sets the pace.
+  constexpr std::chrono::milliseconds max_report_delay(250);
+  if (const Duration now = frontend.context.clock->get_coarse_time(); frontend.is_report_due(now - max_report_delay))
+    frontend.call_backend([&](Backend&) { frontend.report_periodically(now, position); });
+}
+
 }  // namespace
 
 Runtime::Runtime() : Runtime((files::report_base_directory(), pin_base_directory(), create_process_context())) {
@@ -244,7 +255,19 @@ Future<std::uint64_t> Runtime::request_checkpoint(std::string_view name, CallSit
 }
 
 bool Runtime::exchange_loop_state(detail::LoopState& state) {
-  return frontend_->call_backend([&](Backend& backend) { return backend.exchange_loop_state(state); });
+  const bool has_jumped = frontend_->call_backend([&](Backend& backend) { return backend.exchange_loop_state(state); });
+  if (!has_jumped && state.step >= 0 && !frontend_->has_reported_step) record_step(*frontend_, state.step, 0);
+  return has_jumped;
+}
+
+void Runtime::report_progress(std::int64_t step, std::int64_t step_count, CallSite site) {
+  frontend_->check_usable();
+  if (step < 0 || step_count < 0) {
+    throw Error(fmt::format("report_progress at {}:{}: step {} and step_count {} must be at least 0", site.file,
+                            site.line, step, step_count));
+  }
+  frontend_->has_reported_step = true;
+  record_step(*frontend_, step, step_count);
 }
 
 void Runtime::flush_launches() {

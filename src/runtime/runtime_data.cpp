@@ -192,6 +192,11 @@ Handle Runtime::create_dynamic_field(std::string_view name, ElementType type, co
   }
   const Handle field = frontend_->registry.create_field(name, type, tiles.offsets_,
                                                         frontend_->registry.find_layout(tiles.padded_list_.handle));
+  if (frontend_->finite_check) {
+    frontend_->finite_check->add_field(frontend_->registry.get_field(frontend_->registry.find_field_key(field)),
+                                       type.float_scalar,
+                                       frontend_->position + frontend_->get_backend().count_unreleased_positions());
+  }
   if (frontend_->registry.should_collect())
     frontend_->call_backend([](Backend& backend) { backend.collect_retired_keys(); });
   // The storage may be that of a destroyed field, which earlier tasks may still be using.

@@ -36,6 +36,30 @@ void validate_axes(std::span<const GridAxis> axes, CallSite site) {
   }
 }
 
+Subset register_box(detail::Frontend& frontend, const std::shared_ptr<const GhostLayout>& layout,
+                    const std::vector<std::size_t>& begin, const std::vector<std::size_t>& end, CallSite site) {
+  const std::span<const GridAxis> axes = layout->get_axes();
+  if (begin.size() != axes.size() || end.size() != axes.size()) {
+    throw_usage_error("create_box", site,
+                      fmt::format("the corners have {} and {} coordinates, but the grid has {} axes", begin.size(),
+                                  end.size(), axes.size()));
+  }
+  ViewShape box;
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+    if (begin[axis] > end[axis] || end[axis] > axes[axis].cell_count) {
+      throw_usage_error("create_box", site,
+                        fmt::format("the {} to the {} cell is not a range of the {} cells of the {} axis",
+                                    format_ordinal(begin[axis]), format_ordinal(end[axis] - 1), axes[axis].cell_count,
+                                    format_ordinal(axis)));
+    }
+    box.begin[axis] = static_cast<std::int64_t>(begin[axis]);
+    box.end[axis] = static_cast<std::int64_t>(end[axis]);
+  }
+  std::vector<IndexRange> runs;
+  layout->append_box(box.begin, box.end, runs);
+  return register_subset(frontend, IndexSet(std::move(runs)), {layout, GridRegion::Kind::box, box.begin, box.end});
+}
+
 }  // namespace
 
 Subset Partition::get_padded_tile(std::size_t tile) const {
@@ -129,26 +153,15 @@ Subset Runtime::create_box(const Partition& grid, const std::vector<std::size_t>
   const std::shared_ptr<const GhostLayout> layout = registry.find_layout(grid.padded_list_.handle);
   if (!layout || layout->get_axes().empty())
     throw_usage_error("create_box", site, "the partition is not a grid, or was destroyed");
-  const std::span<const GridAxis> axes = layout->get_axes();
-  if (begin.size() != axes.size() || end.size() != axes.size()) {
-    throw_usage_error("create_box", site,
-                      fmt::format("the corners have {} and {} coordinates, but the grid has {} axes", begin.size(),
-                                  end.size(), axes.size()));
-  }
-  ViewShape box;
-  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
-    if (begin[axis] > end[axis] || end[axis] > axes[axis].cell_count) {
-      throw_usage_error("create_box", site,
-                        fmt::format("the {} to the {} cell is not a range of the {} cells of the {} axis",
-                                    format_ordinal(begin[axis]), format_ordinal(end[axis] - 1), axes[axis].cell_count,
-                                    format_ordinal(axis)));
-    }
-    box.begin[axis] = static_cast<std::int64_t>(begin[axis]);
-    box.end[axis] = static_cast<std::int64_t>(end[axis]);
-  }
-  std::vector<IndexRange> runs;
-  layout->append_box(box.begin, box.end, runs);
-  return register_subset(*frontend_, IndexSet(std::move(runs)), {layout, GridRegion::Kind::box, box.begin, box.end});
+  return register_box(*frontend_, layout, begin, end, site);
+}
+
+Subset Runtime::create_field_box(Handle field, const std::vector<std::size_t>& begin,
+                                 const std::vector<std::size_t>& end, CallSite site) {
+  get_element_type(field, site);  // Refuses a handle that is not live.
+  const auto layout = frontend_->registry.get_field(frontend_->registry.find_field_key(field)).ghost_layout;
+  if (!layout || layout->get_axes().empty()) return create_range(begin.at(0), end.at(0), site);
+  return register_box(*frontend_, layout, {begin.rbegin(), begin.rend()}, {end.rbegin(), end.rend()}, site);
 }
 
 }  // namespace reprise

@@ -220,7 +220,7 @@ class SequentialBackend final : public Backend {
     if (--candidates_until_clock_read_ != 0) return;
     const Duration now = stream_.context.clock->get_time();
     candidates_until_clock_read_ = now - std::exchange(last_clock_time_, now) < poll_interval ? 16 : 1;
-    stream_.report_periodically(now);
+    stream_.report_periodically(now, stream_.position);
     if (was_fast_forwarding || !stream_.context.checkpoints || now < next_poll_time_) return;
     next_poll_time_ = now + poll_interval;
     const CheckpointService::Request request = stream_.context.checkpoints->poll_request();
@@ -328,6 +328,16 @@ class SequentialBackend final : public Backend {
     return {binding.buffer.data(), size};
   }
 
+  std::optional<FiniteTaskCheck> start_finite_check(LaunchView launch, const TaskContext& context) const {
+    if (!stream_.finite_check) return std::nullopt;
+    std::vector<ViewOrigin> origins;
+    for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+      origins.push_back({stream_.registry.get_field(launch.get_access(index).get_field_key()).slot,
+                         bindings_[index].indices->get_runs()});
+    }
+    return FiniteTaskCheck(*stream_.finite_check, launch.get_task(), context, std::move(origins), stream_.position);
+  }
+
   void run_task(LaunchView launch, std::uint64_t point) {
     if (bindings_.size() < launch.get_access_count()) bindings_.resize(launch.get_access_count());
     views_.clear();
@@ -340,6 +350,7 @@ class SequentialBackend final : public Backend {
     }
     TaskContext context{
         .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};
+    const std::optional<FiniteTaskCheck> finite_check = start_finite_check(launch, context);
     bool is_skipped = false;
     if (const FloatEnvironmentScope scope; skip_task(launch.get_task(), context)) {
       is_skipped = true;
@@ -348,6 +359,11 @@ class SequentialBackend final : public Backend {
                          stream_.position + point, stream_.context.options.is_checked);
     } else {
       invoke_task(launch.get_task(), context, launch.is_index(), stream_.context.options.is_checked);
+    }
+    try {
+      if (finite_check) finite_check->check_written_views();
+    } catch (const Error&) {
+      throw_task_error(launch.get_task(), context, launch.is_index());
     }
     if (record_->result != nullptr) get_state(record_->result).add_result(stream_.position + point, result_);
     for (std::size_t index = 0; !is_skipped && index < launch.get_access_count(); ++index) {

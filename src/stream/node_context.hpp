@@ -11,6 +11,7 @@
 #include <string>
 
 #include "checkpoint/checkpoint_service.hpp"
+#include "diagnostics/step_meter.hpp"
 #include "network/transport.hpp"
 #include "output/output_service.hpp"
 #include "placement/tile_map.hpp"
@@ -44,6 +45,8 @@ struct RuntimeOptions {
   Duration stall_report_interval = std::chrono::seconds(2);  ///< A node blocked this long reports its digest.
 
   bool is_checked = false;              ///< Tasks run between guard pages, many times slower. May differ.
+  bool is_finite_checked = false;       ///< See FiniteCheck. May differ.
+  std::string non_finite_names{};       ///< The tasks and fields that it exempts, separated by commas.
   bool is_profiling = false;            ///< Records a timeline, at about 0.2 us for each operation.
   std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.
 
@@ -75,6 +78,8 @@ struct NodeReport {
   std::uint64_t field_bytes = 0;     ///< Of the live fields, over all nodes.
   std::uint64_t peak_rss_bytes = 0;  ///< Of the process. Its link to the agent sets this.
   Duration restart_time{0};          ///< How long a new process would take to get here: its set-up and fast-forward.
+  StepProgress progress{};           ///< Of node 0 only.
+  std::int32_t load_percent = -1;  ///< Of the workers' recent time, in tasks; negative if unknown. The link sets this.
   bool is_fast_forwarding = false;
   bool is_stalled = false;    ///< The runtime has been idle for half of `stall_report_interval`.
   bool is_finishing = false;  ///< The program has called finish().

@@ -5,6 +5,7 @@
 
 #include "data/launch.hpp"
 #include "diagnostics/collector.hpp"
+#include "diagnostics/finite_check.hpp"
 #include "placement/placement.hpp"
 #include "stream/future_state.hpp"
 #include "stream/node_context.hpp"
@@ -68,6 +69,11 @@ struct Stream {
   std::function<void(const std::function<bool()>&)> block_until;
   NodeReport report;
   DiagnosticsCollector diagnostics;
+  /// Null without `--check-finite`.
+  std::unique_ptr<FiniteCheck> finite_check =
+      context.options.is_finite_checked ? std::make_unique<FiniteCheck>(context.options.non_finite_names) : nullptr;
+  StepMeter step_meter;
+  bool has_reported_step = false;  ///< The program has called report_progress, so its loop counter is ignored.
   TimeMarks time_marks{*context.clock, context.run_time_origin};
   Duration skipped_time{0};  ///< The program time of the iterations that a fast-forward would jump over. Node 0 only.
 
@@ -146,9 +152,11 @@ struct Stream {
   [[nodiscard]] bool is_report_due(Duration now) const { return now >= next_report_time_; }
   /// Reports if the last periodic report is old enough. A report interrupts a one-core node, and only the task position
   /// of node 0 must be recent; the other nodes' counts appear in a progress line every 10 s.
-  void report_periodically(Duration now) {
+  /// This node's tasks before `finished_position` have finished.
+  void report_periodically(Duration now, std::uint64_t finished_position) {
     diagnostics.save_periodically(now);
     if (!is_report_due(now)) return;
+    report.progress = step_meter.measure_progress(finished_position, now);
     next_report_time_ = now + std::chrono::milliseconds(context.options.node_index == 0 ? 250 : 5000);
     report_progress();
   }
@@ -164,6 +172,7 @@ struct Stream {
     if (context.outputs) context.outputs->finish_outputs();
     diagnostics.save_final_state(RunState::finished);
     report.is_final = true;
+    report.progress = step_meter.measure_progress(position, context.clock->get_time());
     report_progress();
     resume_program_timer();
   }

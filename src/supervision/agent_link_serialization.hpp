@@ -9,11 +9,13 @@ namespace reprise {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
                                    is_placement_static, may_spin, mean_fragment_length, trace_cache_bytes, window_size,
                                    window_bytes, peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
-                                   profile_event_limit, are_outputs_synchronous, are_launches_synchronous)
+                                   profile_event_limit, are_outputs_synchronous, are_launches_synchronous,
+                                   is_finite_checked, non_finite_names)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProgress, step, step_count, step_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
                                    mismatch_count, boundary_digest, is_fast_forwarding, is_final, is_finishing,
-                                   is_stalled, field_bytes, restart_time, peak_rss_bytes)
+                                   is_stalled, field_bytes, restart_time, peak_rss_bytes, progress, load_percent)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }

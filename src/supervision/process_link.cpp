@@ -9,12 +9,15 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <cmath>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <deque>
 #include <filesystem>
 #include <iostream>
 #include <mutex>
+#include <numeric>
 #include <thread>
 
 #include "execution/running_task.hpp"
@@ -83,6 +86,18 @@ ProgramMessage truncate_message(ProgramFailure failure) {
   return failure;
 }
 
+std::atomic<std::int32_t> load_percent = -1;
+
+/// Adds a sample, and sets `load_percent` to the mean of the last 30.
+void sample_load(std::deque<double>& busy_fractions) {
+  constexpr std::size_t sample_count = 30;
+  busy_fractions.push_back(sample_busy_fraction());
+  if (busy_fractions.size() > sample_count) busy_fractions.pop_front();
+  load_percent =
+      static_cast<std::int32_t>(std::lround(100 * std::accumulate(busy_fractions.begin(), busy_fractions.end(), 0.0) /
+                                            static_cast<double>(busy_fractions.size())));
+}
+
 /// Reports a task that has run for 5 times `stall_interval`, and a task or the program's own code if it delays a stop
 /// for 10 times that. Any number of tasks may delay it for 75 times that: by default 150 s of the 180 s that the Slurm
 /// script allows.
@@ -92,10 +107,12 @@ ProgramMessage truncate_message(ProgramFailure failure) {
   const Duration stop_timeout = 10 * stall_interval;
   const Duration drain_timeout = 75 * stall_interval;
   LongTask reported_task;
+  std::deque<double> busy_fractions;
   Duration stop_program_time = timer->get_program_time();
   for (Duration stop_time = clock.get_time();;) {
     clock.sleep_for(stall_interval / 2);
     const Duration now = clock.get_time();
+    sample_load(busy_fractions);
     if (!is_stop_requested) {
       stop_time = now;
       stop_program_time = timer->get_program_time();
@@ -124,10 +141,11 @@ ProgramMessage truncate_message(ProgramFailure failure) {
   }
 }
 
-ProgramMessage add_peak_rss(NodeReport report) {
+ProgramMessage add_usage(NodeReport report) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   report.peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  report.load_percent = load_percent;
   return report;
 }
 
@@ -187,7 +205,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   void send_message(const ProgramMessage& message) override {
     const auto* report = std::get_if<NodeReport>(&message);
     const auto* failure = std::get_if<ProgramFailure>(&message);
-    const std::string line = report != nullptr    ? serialize_line(add_peak_rss(*report))
+    const std::string line = report != nullptr    ? serialize_line(add_usage(*report))
                              : failure != nullptr ? serialize_line(truncate_message(*failure))
                                                   : serialize_line(message);
     const std::scoped_lock lock(mutex_);

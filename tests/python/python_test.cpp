@@ -10,6 +10,29 @@ TEST_F(Python, ModuleWorksInOneProcess) {
   run_script(REPRISE_PYTHON " -B -m unittest discover $source/tests/python '*_test.py'");
 }
 
+TEST_F(Python, SlicesProgressAndTheFiniteCheckWorkOnSeveralNodes) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import sys, numpy as np, reprise
+def divide(tile: reprise.ReadWrite, divisor: float):
+    tile[0, 1]["v"] /= divisor
+runtime = reprise.Runtime()
+grid = runtime.create_grid([reprise.GridAxis(2, 2), reprise.GridAxis(4, 2)])
+flow = runtime.create_field("flow", grid, [("u", "f8"), ("v", "f8")])
+flow[:] = (np.nan, 4)
+flow[1, ::2] = (1, 2)
+runtime.launch(divide, flow[grid.get_interior(3)], float(sys.argv[1]))
+runtime.report_progress(1, 4)
+print(np.asarray(flow)["v"].tolist())
+END
+reprise run --nodes 2 --workers 1 --check-finite --run-directory run -- $python model.py 8
+reprise status --run-directory run | grep -o 'step 1 of 4'
+reprise run --nodes 2 --workers 1 --check-finite -- $python model.py 0 2> errors || grep -o -m 1 'model.py:9.* into \w*' errors)script");
+  EXPECT_EQ(output,
+            "[[4.0, 4.0, 4.0, 4.0], [2.0, 4.0, 2.0, 0.5]]\nstep 1 of 4\n"
+            "model.py:9 failed: it turned the 2nd component of cell x=3, y=1 of field \"flow\" into infinity\n");
+}
+
 TEST_F(Python, RedirectedLinesGoWhereTheyDoInASequentialRun) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 for name in $(grep -o 'test_[a-z_]*' $source/tests/python/redirections.py); do

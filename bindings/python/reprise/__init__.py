@@ -1,5 +1,6 @@
 """Runs a sequential program's tasks in parallel across a cluster. docs/python.md describes this module."""
 
+from . import _array_access  # noqa: F401
 from ._reprise import Access, Error, Field, Future, GridAxis, Partition, Placement, Subset, SubsetList
 from ._runtime import Runtime, StoredField
 from ._signature import (Max, Min, OutputFile, PointIndex, Read, ReadWrite, Splittable, Sum, Write, WriteDiscard,

@@ -237,8 +237,9 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
         counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
         details = encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays)
+        step = int(counter) if isinstance(counter, numbers.Integral) else -1
         restored = self._exchange_loop_state(
-            counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), futures, is_restorable,
+            counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), step, futures, is_restorable,
             lambda data: [(decode_dtype(dtype), is_list) for dtype, is_list in marshal.loads(data[8:])[1]])
         if restored is None:
             return counter, *variables

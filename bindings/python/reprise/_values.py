@@ -65,6 +65,13 @@ def list_members(dtype: np.dtype[Any], offset: int = 0) -> list[str]:
     return members
 
 
+def get_float_scalar_type(dtype: np.dtype[Any]) -> int:
+    """Returns the ScalarType of float32 or float64 if that makes up every byte of dtype, and otherwise 0."""
+    (_, scalar, count), *others = list_scalars(dtype) or [(0, dtype, 0)]
+    is_uniform = not others and scalar.kind in "fc" and count * scalar.itemsize == dtype.itemsize and scalar.isnative
+    return {32: 1, 64: 2}.get(np.finfo(scalar).bits, 0) if is_uniform else 0
+
+
 def describe_element(dtype: np.dtype[Any]) -> dict[str, str]:
     """Returns the attributes of zarr_format.hpp for a dtype that a store holds as bytes, and none for another."""
     if dtype.names is not None:

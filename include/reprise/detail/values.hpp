@@ -107,6 +107,7 @@ struct LoopState {
   /// Whether Reprise 0.4.0 or earlier has saved these `bytes`. Their run counts the calls that are not restorable too.
   bool (*has_legacy_format)(std::string_view bytes) = nullptr;
   bool is_restorable = true;  ///< If not, the iteration gets no mark, and a resume repeats it.
+  std::int64_t step = -1;     ///< The first variable if that is an integer, for `reprise status`.
 
   void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 
@@ -153,7 +154,10 @@ struct FirstLoopVariable {
   template <class T>
   FirstLoopVariable(T& variable, CallSite site = CallSite::get_current())
       : address(&variable),
-        save([](LoopState& state, void* source) { state.save(*static_cast<T*>(source)); }),
+        save([](LoopState& state, void* source) {
+          state.save(*static_cast<T*>(source));
+          if constexpr (std::is_integral_v<T>) state.step = static_cast<std::int64_t>(*static_cast<T*>(source));
+        }),
         load([](LoopState& state, void* destination) { state.load(*static_cast<T*>(destination)); }),
         site(site) {}
 

@@ -1,0 +1,76 @@
+// `--check-finite`: finds the task that turns a finite element into NaN or infinity.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "data/registry.hpp"
+
+namespace reprise {
+
+/// Which elements a view of a task has.
+struct ViewOrigin {
+  std::uint32_t field_slot = 0;
+  std::span<const IndexRange> runs;
+};
+
+class FiniteCheck {
+ public:
+  struct Field {
+    std::string name;
+    ScalarType float_scalar = ScalarType::none;
+    std::shared_ptr<const GhostLayout> grid;  ///< Null unless the field is on a grid.
+    bool is_exempt = false;
+    bool operator==(const Field&) const = default;
+  };
+
+  /// `exempt_names` lists the tasks and fields that are not checked, separated by commas.
+  explicit FiniteCheck(std::string_view exempt_names);
+
+  /// `entry` is the field of its slot for the tasks from stream `position` on. For the issuing thread.
+  void add_field(const FieldEntry& entry, ScalarType float_scalar, std::uint64_t position);
+  /// For any thread.
+  [[nodiscard]] std::shared_ptr<const Field> find_field(std::uint32_t slot, std::uint64_t position) const;
+  [[nodiscard]] bool is_exempt(std::string_view name) const;
+
+ private:
+  struct Creation {
+    std::uint64_t position;
+    std::shared_ptr<const Field> field;
+  };
+
+  std::vector<std::string> exempt_names_;
+  mutable std::mutex mutex_;
+  std::vector<std::deque<Creation>> creations_;  ///< By slot, ascending.
+};
+
+/// Create it before a task runs. It refers to `context` and to the runs of `origins`.
+class FiniteTaskCheck {
+ public:
+  FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context,
+                  std::vector<ViewOrigin> origins, std::uint64_t position);
+
+  /// Throws Error if the task has made a cell non-finite that was finite in its field and in all views that it read.
+  void check_written_views() const;
+
+ private:
+  struct WrittenView {
+    std::size_t index;
+    std::shared_ptr<const FiniteCheck::Field> field;
+    std::vector<std::size_t> previous_scalars;  ///< The ascending indices of the non-finite ones before the task.
+  };
+
+  void check_new_scalars(const WrittenView& view, std::span<const std::size_t> scalars) const;
+
+  const FiniteCheck& check_;
+  const TaskType& task_;
+  const TaskContext& context_;
+  std::vector<ViewOrigin> origins_;
+  std::uint64_t position_;
+  std::vector<WrittenView> written_views_;
+};
+
+}  // namespace reprise
