@@ -129,6 +129,41 @@ TEST_F(SeparateDisksTest, ATakeoverRefusesToOpenALogOfTheLostMachineAsFortranDoe
                  "the program may continue log, which had 4 bytes");
 }
 
+TEST_F(SeparateDisksTest, ATakeoverRefusesToCreateALogOutsideTheWorkingDirectory) {
+  run_shell("for index in 0 1 2; do mkdir disk-$index; ln -s ../disk-$index $index/logs; done; echo old > disk-0/jobs");
+  const Arguments actions{"checkpoint:", gate, "sh:echo new >> logs/jobs"};
+  expect_failure(run_and_lose_coordinator(actions), "/jobs, which this machine lacks");
+  EXPECT_EQ(run_shell("cat disk-?/jobs"), "old\n");
+  run_shell("rm -r 0/run; cp disk-0/jobs disk-1; cp disk-0/jobs disk-2");
+  start_machines(actions, {"--resume"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat $(ls -S disk-?/jobs)"), "old\nnew\nold\nold\n");
+}
+
+TEST_F(SeparateDisksTest, ATakeoverRefusesToCreateALogOnlyInDirectoriesThatWereNotListed) {
+  run_shell("mkdir -p 0/many/logs 1/many/logs 2/many/logs; echo old > 0/many/logs/jobs; cd 0/many; touch $(seq 4096)");
+  expect_failure(run_and_lose_coordinator({"checkpoint:", gate, "sh:echo new >> log", "sh:echo new >> many/logs/jobs"}),
+                 "the program may continue many/logs/jobs, which this machine lacks");
+  EXPECT_EQ(run_shell("cat ?/log ?/many/logs/jobs"), "new\nold\n");
+}
+
+TEST_F(SeparateDisksTest, ATakeoverRefusesToStartAHiddenLogOfTheLostMachine) {
+  run_shell("echo old > 0/.log");
+  expect_failure(run_and_lose_coordinator({"checkpoint:", gate, "sh:echo new >> .log"}),
+                 "the program may continue .log, which had 4 bytes");
+}
+
+TEST_F(SeparateDisksTest, ATakeoverCreatesUnlistedFilesThatCannotContinueOthers) {
+  run_shell("for index in 0 1 2; do mkdir disk-$index; ln -s ../disk-$index $index/logs; done");
+  const CommandResult result = run_and_lose_coordinator(
+      {"checkpoint:", "sh:test -e logs/log || echo 1 > logs/log", "task:true", gate,
+       "sh:echo 2 > logs/summary; scratch=$(mktemp -d -p logs); echo 3 >> $scratch/log; rm -r $scratch"},
+      "test -s disk-0/log");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat disk-[12]/log disk-[12]/summary"), "1\n2\n");
+}
+
 TEST_F(SeparateDisksTest, AcceptingAChangedProgramDoesNotCoverALaterTakeover) {
   start_machines({"checkpoint:"});
   ASSERT_EQ(wait_for_machines().exit_status, 0);

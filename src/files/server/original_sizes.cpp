@@ -3,16 +3,22 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
+
+#include <array>
+#include <climits>
 
 #include "encoding/document.hpp"
 #include "files/server/local_file_system.hpp"
+#include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
 namespace {
 
 constexpr const char* note_name = "original-sizes";
+constexpr const char* host_note_name = "first-writer-host";
 /// The working directory may be a whole home directory. The entries nearest to its top count.
 constexpr std::size_t max_entry_count = 4096;
 
@@ -23,29 +29,45 @@ std::uint64_t OriginalSizes::hash_path(const std::string& path) const {
   return XXH3_64bits(name.data(), name.size());
 }
 
-OriginalSizes::Sizes OriginalSizes::measure_sizes() {
-  Sizes sizes;
+void OriginalSizes::measure_sizes() {
+  sizes_.clear();
+  unlisted_directories_.clear();
   std::size_t entry_count = 0;
   if (view_.journal.is_created()) view_.journal.read_new_entries({});
   for (std::deque directories{view_.options.working_directory}; !directories.empty(); directories.pop_front()) {
     if (directories.front() == view_.options.run_directory && entry_count != 0) continue;
     if (!is_on_local_file_system(directories.front())) continue;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(directories.front(), error), end; entry != end;
-         entry.increment(error)) {
-      if (++entry_count > max_entry_count) return sizes;
+    for (std::filesystem::directory_iterator entry(directories.front(), error), end;
+         entry != end && ++entry_count <= max_entry_count; entry.increment(error)) {
       const std::string path = entry->path();
-      if (get_file_name(path).starts_with('.') || view_.changes.contains(path)) continue;
       struct stat status {};
-      if (lstat(path.c_str(), &status) != 0) continue;
-      if (S_ISDIR(status.st_mode)) directories.push_back(path);
+      if (view_.changes.contains(path) || lstat(path.c_str(), &status) != 0) continue;
+      if (S_ISDIR(status.st_mode) && get_file_name(path).starts_with('.')) {
+        unlisted_directories_.insert(hash_path(path));
+      } else if (S_ISDIR(status.st_mode)) {
+        directories.push_back(path);
+      }
       // A failed epoch may have created or extended the file.
       const KeptVersion* original = view_.journal.find_version(path, 0);
       const std::uint64_t size = original != nullptr ? original->size : status.st_size;
-      if (S_ISREG(status.st_mode) && size != 0) sizes[hash_path(path)] = size;
+      if (S_ISREG(status.st_mode) && size != 0) sizes_[hash_path(path)] = size;
     }
+    if (error || entry_count > max_entry_count) unlisted_directories_.insert(hash_path(directories.front()));
   }
-  return sizes;
+}
+
+bool OriginalSizes::is_unlisted(const std::string& path) const {
+  bool is_listed = is_within(path, view_.options.working_directory);
+  std::string directory = get_parent_path(path);
+  for (std::string ancestor = directory; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
+    const auto change = view_.changes.find(ancestor);
+    if (change != view_.changes.end() && change->second.is_temporary) return false;
+    is_listed &= !unlisted_directories_.contains(hash_path(ancestor));
+  }
+  if (is_listed) return false;
+  while (!directory.empty() && !read_attributes(directory).exists()) directory = get_parent_path(directory);
+  return is_on_local_file_system(directory + '/');
 }
 
 void OriginalSizes::publish_sizes() {
@@ -53,34 +75,55 @@ void OriginalSizes::publish_sizes() {
   if (notes == nullptr || !view_.role.is_writer() ||
       std::exchange(published_epoch_, view_.role.epoch) == view_.role.epoch)
     return;
-  // The encoding is [the token of the first writer's journal, sizes].
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), HOST_NAME_MAX);
+  const nlohmann::json host_hash = XXH3_64bits(host_name.data(), host_name.size());
+  const nlohmann::json first_host_hash = notes->find_note(host_note_name).value_or(host_hash);
+  is_on_other_host_ = first_host_hash != host_hash;
+  notes->publish_note(host_note_name, view_.role.epoch, first_host_hash);
+  // The encoding is [the token of the first writer's journal, sizes, unlisted directories]. 0.6.0 has only two items.
   const bool is_change_accepted = view_.role.is_changed_input_accepted && view_.records.is_resume();
   const std::string recorded = is_change_accepted ? "" : view_.records.get_writer_records().original_sizes;
   nlohmann::json document =
       notes->find_note(note_name).value_or(recorded.empty() ? nlohmann::json() : decode_json(recorded));
   is_inherited_ = !document.is_null() && document.at(0) != view_.journal.get_token();
-  sizes_ = is_inherited_ ? document.at(1).get<Sizes>() : measure_sizes();
-  if (!is_inherited_ && (!sizes_.empty() || !document.is_null() || is_change_accepted))
-    document = nlohmann::json::array({view_.journal.get_token(), sizes_});
-  if (document.is_null()) return;
+  if (is_inherited_) {
+    document.at(1).get_to(sizes_);
+    unlisted_directories_ = {hash_path(view_.options.working_directory)};
+    if (document.size() > 2) document.at(2).get_to(unlisted_directories_);
+  } else {
+    measure_sizes();
+    document = nlohmann::json::array({view_.journal.get_token(), sizes_, unlisted_directories_});
+  }
   view_.records.record_original_sizes(document.dump());
   notes->publish_note(note_name, view_.role.epoch, std::move(document));
 }
 
 void OriginalSizes::verify_size(const FileState& file, int flags) {
   publish_sizes();
+  if (!view_.role.is_writer()) return;
   const auto expected = sizes_.find(hash_path(file.path));
-  if (!view_.role.is_writer() || expected == sizes_.end()) return;
+  const bool has_size = expected != sizes_.end();
   const bool is_original = file.source == FileSource::original && file.first_path == file.path;
   const bool is_truncated = (flags & O_TRUNC) != 0;
-  const std::string replacement_note_name = view_.get_note_name("replaced", file.path);
-  if (!is_inherited_ && (!is_original || is_truncated))
-    view_.options.writer_notes->publish_note(replacement_note_name, view_.role.epoch, true);
   // A program that has looked for the file may truncate it only because this machine lacks it.
-  if (!is_inherited_ || !is_original || expected->second == file.size ||
-      (is_truncated && (file.exists() || !view_.usages[file.path].is_observed)) ||
+  const bool is_overwritten = is_truncated && (file.exists() || !view_.usages[file.path].is_observed);
+  const bool is_creation = (flags & (O_CREAT | O_EXCL)) == O_CREAT && !file.exists();
+  if (!has_size && (!is_creation || is_overwritten || !is_unlisted(file.path))) return;
+  const bool is_other_machine = is_inherited_ || (is_on_other_host_ && !has_size);
+  const std::string replacement_note_name = view_.get_note_name("replaced", file.path);
+  if (!is_other_machine && (!is_original || is_truncated))
+    view_.options.writer_notes->publish_note(replacement_note_name, view_.role.epoch, true);
+  if (!is_other_machine || !is_original || is_overwritten || (has_size && expected->second == file.size) ||
       view_.options.writer_notes->find_note(replacement_note_name))
     return;
+  if (!has_size) {
+    throw Error(fmt::format(
+        "the program may continue {}, which this machine lacks. The former machine of rank 0 has not listed its "
+        "directory, and may have it. Copy the file to every machine, or create it empty if it is new, and pass "
+        "--resume; or start it anew by --accept-changed-program with --resume or the same --resume-from",
+        view_.format_path(file.path)));
+  }
   throw Error(fmt::format(
       "the program may continue {}, which had {} bytes on the machine of rank 0 and has {} on this one. Resume "
       "on that machine, give this one the same bytes and pass --resume, or continue with this one's by "

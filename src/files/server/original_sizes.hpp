@@ -20,13 +20,17 @@ class OriginalSizes {
   /// By the hash of the shortened path.
   using Sizes = std::map<std::uint64_t, std::uint64_t>;
 
-  Sizes measure_sizes();
+  void measure_sizes();
+  /// Whether `path` is on a local disk, and `sizes_` does not tell whether the first writer had it.
+  [[nodiscard]] bool is_unlisted(const std::string& path) const;
   [[nodiscard]] std::uint64_t hash_path(const std::string& path) const;
 
   FileView& view_;
   std::uint64_t published_epoch_ = 0;
   Sizes sizes_;
-  bool is_inherited_ = false;  ///< The first writer was on another machine.
+  std::set<std::uint64_t> unlisted_directories_;  ///< Those in the working directory, by the same hash.
+  bool is_inherited_ = false;                     ///< The first writer had another journal.
+  bool is_on_other_host_ = false;                 ///< The first writer of this invocation had another host name.
 };
 
 }  // namespace reprise::files
