@@ -52,6 +52,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   // A launcher's secret is new for each command, even if an early restart of an agent hides the command's first epoch.
   const std::string invocation = history.run_id + (agent.has_launcher ? agent.secret.substr(0, 8) : "");
   config.invocation_id = XXH3_64bits_withSeed(invocation.data(), invocation.size(), history.first_epoch);
+  config.first_epoch = history.first_epoch;
   config.is_changed_program_accepted = agent.is_changed_program_accepted;
   // Before the first checkpoint, unequal machines are refused: only the user knows which results to expect.
   config.is_math_portable = agent.is_math_portable || (state.checkpoint && history.is_math_portable);

@@ -71,6 +71,7 @@ struct Caller {
   std::uint64_t oldest_task_position = max_position;  ///< Of this node's unfinished tasks.
   std::uint64_t seen_position = 0;                    ///< In another thread of the program: that of the next launch.
   bool is_internal = false;                           ///< The task is one of the runtime's own.
+  bool is_import = false;                             ///< Python's import system lists a directory.
   /// In a thread that a task has started: the first and the last position of the running tasks, all of which may use
   /// it.
   PositionRange running_positions{};
@@ -91,7 +92,7 @@ enum class Operation : std::uint8_t {
   locate,             ///< Returns a path for the kernel. `flags` is X_OK for a program, and R_OK for its interpreter.
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".
-  list_directory,         ///< Returns a file of dirent64 records. `flags` are those of the descriptor.
+  list_directory,         ///< Returns a file of dirent64 records. `flags` are the descriptor's; O_NOCTTY is an import.
   make_directory,         ///< `value` is the mode, and `flags` is O_EXCL for a temporary directory.
   make_special_file,
   remove,

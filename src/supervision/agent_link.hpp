@@ -71,6 +71,7 @@ struct ProgramConfig {
   // These describe standard output at the checkpoint, and are set only for rank 0.
   FilteredOutput checkpoint_filter{};
   bool has_earlier_lines = false;
+  std::uint64_t first_epoch = 1;  ///< See RunHistory::first_epoch. It is not sent to the program.
 };
 
 /// The messages from the agent to a program with a rank.

@@ -10,6 +10,7 @@
 #include "cluster/state_file.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/file_server.hpp"
+#include "files/server/local_file_system.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -20,6 +21,8 @@ constexpr NodeId max_explaining_node_count = 2;
 constexpr const char* input_log_directory_name = "read-inputs";
 
 const std::int64_t agent_start_time = files::get_file_time();
+/// Set before the first program starts.
+std::shared_ptr<const files::InputLog::Snapshot> start_snapshot;
 
 /// The server of the agent's last program that has executed tasks, or else of any that has ended.
 std::shared_ptr<files::FileServer> final_server;
@@ -52,8 +55,12 @@ std::vector<std::string> list_direct_paths() {
 files::InputLog::Options create_input_log_options(const AgentConfig& agent, const ProgramConfig& config) {
   const Path node_directory = get_node_directory(agent);
   const Path relative_path = Path(input_log_directory_name) / fmt::format("{:016x}", config.invocation_id);
-  files::InputLog::Options options{
-      node_directory / relative_path, {node_directory / relative_path}, config.invocation_id, agent_start_time};
+  files::InputLog::Options options{node_directory / relative_path,
+                                   {node_directory / relative_path},
+                                   config.invocation_id,
+                                   agent_start_time,
+                                   config.first_epoch,
+                                   start_snapshot};
   for (NodeId id = 0; agent.is_local && id < agent.nodes.size(); ++id) {
     if (id != agent.id)
       options.readable_directories.push_back(node_directory.parent_path() / fmt::format("node-{}", id) / relative_path);
@@ -171,6 +178,13 @@ std::uint64_t read_journal_epoch(const AgentConfig& agent) {
 }
 
 bool prepare_program_files(const AgentConfig& agent) {
+  if (!agent.is_local) {
+    std::error_code ignored;
+    Path directory = get_journal_parent_directory(agent);
+    while (!exists(directory, ignored) && directory.has_relative_path()) directory = directory.parent_path();
+    if (files::is_on_local_file_system(directory))
+      start_snapshot = std::make_shared<files::InputLog::Snapshot>(files::create_start_snapshot(fs::current_path()));
+  }
   std::error_code ignored;
   remove_all(get_private_parent_directory(agent), ignored);
   return files::link_journals(get_journal_parent_directory(agent), fs::current_path(ignored));

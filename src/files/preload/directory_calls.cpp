@@ -4,6 +4,7 @@
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
+#include <link.h>
 #include <search.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -13,8 +14,21 @@
 #include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <span>
+#include <string_view>
 
 #include "files/preload/server_calls.hpp"
+
+// These are null unless the process has started with CPython.
+extern "C" {
+[[gnu::weak]] void* PyGILState_GetThisThreadState();
+[[gnu::weak]] int PyGILState_Ensure();
+[[gnu::weak]] void PyGILState_Release(int state);
+[[gnu::weak]] void* PyEval_GetGlobals();
+[[gnu::weak]] void* PyDict_GetItemString(void* dictionary, const char* key);
+[[gnu::weak]] const char* PyUnicode_AsUTF8(void* text);
+[[gnu::weak]] void PyErr_Clear();
+}
 
 using namespace reprise::files;
 
@@ -48,10 +62,38 @@ Listing* allocate_listing(DIR* stream) {
   return listing;
 }
 
+/// Whether the code at `return_address` is CPython, and lists a directory to find modules.
+bool is_python_import(void* return_address) {
+  const auto is_in_python = [](dl_phdr_info* object, std::size_t, void* caller) -> int {
+    return std::ranges::any_of(std::span(object->dlpi_phdr, object->dlpi_phnum), [&](const auto& segment) {
+      const auto contains = [&](auto* address) {
+        return reinterpret_cast<std::uintptr_t>(address) - object->dlpi_addr - segment.p_vaddr < segment.p_memsz;
+      };
+      return segment.p_type == PT_LOAD && contains(caller) && contains(&PyEval_GetGlobals);
+    });
+  };
+  // Another library may hold a lock for which the owner of the GIL waits.
+  if (&PyEval_GetGlobals == nullptr || dl_iterate_phdr(is_in_python, return_address) == 0 ||
+      PyGILState_GetThisThreadState() == nullptr)
+    return false;
+  const int previous_error = errno;
+  const int state = PyGILState_Ensure();
+  void* globals = PyEval_GetGlobals();
+  void* name = globals != nullptr ? PyDict_GetItemString(globals, "__name__") : nullptr;
+  const char* text = name != nullptr ? PyUnicode_AsUTF8(name) : "";
+  if (text == nullptr) PyErr_Clear();
+  const std::string_view module = text != nullptr ? text : "";
+  const bool is_import = module.starts_with("_frozen_importlib") || module.starts_with("importlib") ||
+                         module.ends_with("importlib_metadata") || module == "pkg_resources" || module == "site";
+  PyGILState_Release(state);
+  errno = previous_error;
+  return is_import;
+}
+
 /// Returns null, and sets errno, after an error.
-Listing* load_listing(DIR* stream) {
+Listing* load_listing(DIR* stream, bool is_import = false) {
   const ServerCall reply(Operation::list_directory, {dirfd(stream), "."},
-                         static_cast<int>(syscall(SYS_fcntl, dirfd(stream), F_GETFL)));
+                         static_cast<int>(syscall(SYS_fcntl, dirfd(stream), F_GETFL)) | (is_import ? O_NOCTTY : 0));
   if (reply.get_result() != 0) return nullptr;
   // A sanitizer would see a use of the descriptor, but not its closing.
   void* records = reply.is_direct()
@@ -167,7 +209,7 @@ DIR* opendir(const char* path) {
 dirent* readdir(DIR* stream) {
   Listing* listing = find_listing(stream);
   if (listing == nullptr && !is_intercepting()) return REPRISE_NEXT(readdir)(stream);
-  if (listing == nullptr) listing = load_listing(stream);
+  if (listing == nullptr) listing = load_listing(stream, is_python_import(__builtin_return_address(0)));
   if (listing == nullptr) return nullptr;
   if (listing->records == nullptr) return REPRISE_NEXT(readdir)(stream);
   auto* entry = reinterpret_cast<dirent*>(listing->records + listing->offset);

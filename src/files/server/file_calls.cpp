@@ -797,7 +797,9 @@ FileReply FileCalls::list_directory(const std::string& path, int flags, const Ac
   for (const char* name : {".", ".."})
     append_directory_record(records, name, FileKind::directory, find_entry_inode(directory, name, access));
   if (directory.is_directory()) {
-    const std::map<std::string, FileKind> entries = view_.list_directory(directory, access);
+    Access listing_access = access;
+    listing_access.caller.is_import = (flags & O_NOCTTY) != 0;
+    const std::map<std::string, FileKind> entries = view_.list_directory(directory, listing_access);
     const bool is_sorted = (flags & O_NONBLOCK) != 0 && entries.size() > max_unsorted_entry_count;
     for (const auto& [name, kind] : entries)
       append_directory_record(records, name, kind, is_sorted ? 0 : find_entry_inode(directory, name, access));

@@ -48,7 +48,7 @@ void InputLog::write_lookup(const std::string& path, bool exists) {
       write_entry(EntryType::lookup, {exists, positions.first, positions.last, positions.is_wait}, path, "", offset);
 }
 
-void InputLog::add_lookup(const std::string& path, bool exists, const Caller& caller) {
+std::uint64_t InputLog::add_lookup(const std::string& path, bool exists, const Caller& caller) {
   open_file();
   auto& [positions, repeat_count, offset] = lookups_[path][exists];
   const bool is_task = caller.scope == Scope::task;
@@ -62,9 +62,10 @@ void InputLog::add_lookup(const std::string& path, bool exists, const Caller& ca
     if (is_task) polled_paths_.erase({path, exists});
     if (!is_task) polled_paths_.emplace(path, exists);
   } else {
-    return;
+    return caller.position == positions.last ? repeat_count : 0;
   }
   write_lookup(path, exists);
+  return repeat_count;
 }
 
 void InputLog::record_release(std::uint64_t end_position) {
@@ -170,6 +171,30 @@ void InputLog::add_mark(Mark mark, const std::string& path) {
 
 bool InputLog::has_mark(Mark mark, const std::string& path) {
   return journal_.read_note(get_note_name(mark, path)).has_value();
+}
+
+const InputLog::Names& InputLog::merge_task_listing(const std::string& directory, const Names& names) {
+  constexpr std::size_t max_note_bytes = 1023;  // A note is a symbolic link, and this is the limit of XFS.
+  auto& [known_names, note_count] = task_listings_[directory];
+  for (auto name = names.begin();; ++note_count) {
+    while (name != names.end() && known_names.contains(*name)) ++name;
+    const std::string note_name = fmt::format("{}-{}", get_note_name(Mark::listed, directory), note_count);
+    std::string text;
+    for (auto next = name; next != names.end() && text.size() + next->size() < max_note_bytes; ++next) {
+      if (!known_names.contains(*next)) text += *next + '/';
+    }
+    if (!text.empty()) journal_.write_text_note(note_name, text);
+    text = journal_.read_text_note(note_name);  // Another node may have been first.
+    if (text.empty()) return known_names;
+    known_names.merge(Names(absl::StrSplit(text, '/', absl::SkipEmpty())));
+  }
+}
+
+std::int64_t InputLog::share_start_time() {
+  if (start_time_ != 0) return start_time_;
+  const std::string name = get_note_name(Mark::started, working_directory_);
+  journal_.write_note(name, options_.start_time);
+  return start_time_ = std::min<std::uint64_t>(options_.start_time, journal_.read_note(name).value_or(max_position));
 }
 
 bool InputLog::is_excluded(const std::string& path) {

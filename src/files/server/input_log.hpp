@@ -19,18 +19,27 @@ inline constexpr std::uint64_t min_poll_count = 3;
 /// printed, and whose inputs no checkpoint has yet. The log is not synced, and ends at the first error of its disk.
 class InputLog {
  public:
+  using Names = std::set<std::string>;
+  using Snapshot = std::map<std::string, Names>;  ///< By directory.
+
   struct Options {
     std::string directory{};                          ///< This node's, with one file for each epoch.
     std::vector<std::string> readable_directories{};  ///< Those of the nodes that see the same files, and this one's.
     std::uint64_t invocation_id = 0;
-    std::int64_t start_time = 0;  ///< Of this node's agent, in the nanoseconds of file times.
+    std::int64_t start_time = 0;    ///< Of this node's agent, in the nanoseconds of file times.
+    std::uint64_t first_epoch = 1;  ///< Of the invocation.
+    /// Some directories at `start_time`. Null if all machines see the marks.
+    std::shared_ptr<const Snapshot> start_snapshot{};
   };
 
   enum class Mark : std::uint8_t {
     excluded,    ///< A task has changed the path, or a directory above it.
     appeared,    ///< A process has found no file at the path, and later one.
     task_files,  ///< Tasks have created files in the directory that have no Mark::excluded.
-    task_input   ///< A task has read the file.
+    task_input,  ///< A task has read or found the file.
+    awaited,     ///< A task may have waited for the file to appear or to go.
+    listed,      ///< See merge_task_listing().
+    started      ///< See share_start_time().
   };
 
   /// The first and the last position of the look-ups with one result.
@@ -41,7 +50,6 @@ class InputLog {
 
     [[nodiscard]] bool contains(std::uint64_t position) const { return first <= position && position <= last; }
   };
-  using Names = std::set<std::string>;
 
   /// What the earlier epochs have seen at a path.
   struct History {
@@ -60,7 +68,8 @@ class InputLog {
         working_directory_(std::move(working_directory)) {}
 
   void add_read(const std::string& path, const Fingerprint& fingerprint);
-  void add_lookup(const std::string& path, bool exists, const Caller& caller);
+  /// Returns how often this epoch has had that result at the caller's position, or 0 if it has had it at a later one.
+  std::uint64_t add_lookup(const std::string& path, bool exists, const Caller& caller);
   /// Whether record_release() may end a wait: one look-up of a task, or several of the program.
   [[nodiscard]] bool has_polled_paths() const { return !polled_paths_.empty(); }
   /// The program has made the launches before `end_position`, so it has not waited for the files before them.
@@ -78,7 +87,11 @@ class InputLog {
   std::map<std::string, History>& get_histories();
   /// Returns an empty History for a path that no earlier epoch has used.
   const History& get_history(const std::string& path);
-  [[nodiscard]] std::int64_t get_start_time() const { return options_.start_time; }
+  /// Adds `names` to the journal. Returns all that the tasks of the nodes that share it have listed in `directory`.
+  const Names& merge_task_listing(const std::string& directory, const Names& names);
+  /// Returns the start time of the first agent that has called this and shares the journal, unless this one is earlier.
+  std::int64_t share_start_time();
+  [[nodiscard]] const Options& get_options() const { return options_; }
 
  private:
   enum class EntryType : char { read = 'r', lookup = 'u', link = 'k', listing = 'l', change = 'c' };
@@ -112,6 +125,8 @@ class InputLog {
   std::set<std::string> links_;
   std::map<std::string, Names> last_listings_;
 
+  std::map<std::string, std::pair<Names, std::size_t>> task_listings_;  ///< Each with the number of its notes.
+  std::int64_t start_time_ = 0;
   std::map<std::string, History> histories_;
   std::uint64_t end_epoch_ = 0;  ///< `histories_` covers the epochs before this one.
 };

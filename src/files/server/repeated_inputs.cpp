@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <deque>
+
+#include "files/server/local_file_system.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -15,6 +18,32 @@ constexpr std::uint64_t max_marked_task_file_count = 1000;
 constexpr const char* unlogged_change_cause = "it has changed during the run, and a failed machine may have used it";
 
 }  // namespace
+
+InputLog::Snapshot create_start_snapshot(const std::string& working_directory) {
+  constexpr std::size_t max_name_count = 4096;  // For each root.
+  InputLog::Snapshot snapshot;
+  std::set<std::string> roots{working_directory, get_parent_path(working_directory), "/tmp"};
+  for (const char* variable : {"HOME", "TMPDIR"}) {
+    if (std::error_code ignored; const char* path = std::getenv(variable))
+      roots.insert(std::filesystem::canonical(path, ignored));
+  }
+  for (const std::string& root : roots) {
+    std::size_t name_count = 0;
+    for (std::deque paths{root}; !paths.empty() && name_count < max_name_count; paths.pop_front()) {
+      const bool should_descend = root == working_directory && is_on_local_file_system(paths.front());
+      InputLog::Names names;
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(paths.front(), error), end;
+           entry != end && ++name_count < max_name_count; entry.increment(error)) {
+        const std::string& name = *names.insert(entry->path().filename()).first;
+        if (should_descend && name[0] != '.' && !entry->is_symlink(error) && entry->is_directory(error))
+          paths.push_back(entry->path());
+      }
+      if (!error && name_count < max_name_count) snapshot[paths.front()] = std::move(names);
+    }
+  }
+  return snapshot;
+}
 
 void throw_changed_input(std::string_view name, std::string_view cause, bool is_declared) {
   throw ChangedInputError(
@@ -54,8 +83,39 @@ void RepeatedInputs::verify_lookup(const std::string& path, bool exists, std::ui
 void RepeatedInputs::repeat_task_lookup(const FileState& file, const Caller& caller) {
   const std::string& path = file.first_path;
   verify_lookup(path, file.exists(), caller.position);
-  if (!file.exists() && may_lack_logs() && log_.has_mark(Mark::task_input, path)) refuse_change(path, "it is missing");
-  log_.add_lookup(path, file.exists(), caller);
+  const std::uint64_t repeat_count = log_.add_lookup(path, file.exists(), caller);
+  if (!has_other_machines_) return;
+  log_.share_start_time();
+  const auto& lookups = log_.get_history(path).lookups;
+  const bool is_logged = lookups[0].contains(caller.position) || lookups[1].contains(caller.position);
+  if (may_lack_logs() && !is_logged && !verified_lookups_.contains({path, file.exists()})) {
+    if (!log_.has_mark(Mark::awaited, path))
+      file.exists() ? require_unchanged_input(path, false) : require_no_removal(path);
+    verified_lookups_.emplace(path, file.exists());
+  }
+  if (file.exists() && found_paths_.insert(path).second) log_.add_mark(Mark::task_input, path);
+  if (repeat_count == min_poll_count) log_.add_mark(Mark::awaited, path);
+}
+
+const InputLog::Names& RepeatedInputs::get_start_names(const std::string& directory) {
+  static const InputLog::Names no_names;
+  const auto& snapshot = log_.get_options().start_snapshot;
+  if (!snapshot) return no_names;
+  if (const auto names = snapshot->find(directory); names != snapshot->end()) return names->second;
+  const std::int64_t start_time = log_.share_start_time();
+  if (read_change_time(directory + '/') <= start_time || is_changed_by_run(directory)) return no_names;
+  throw ChangedInputError(fmt::format(
+      "the directory {} has changed during the run, and a task of a failed machine may have found a file in it that is "
+      "now missing. Pass --resume if you have removed none, or put the run directory on a shared file system",
+      shorten_path(directory, working_directory_)));
+}
+
+void RepeatedInputs::require_no_removal(const std::string& path) {
+  if (is_changed_by_run(path) || read_attributes(path).exists()) return;
+  const std::string directory = get_parent_path(path);
+  if (!is_changed_by_run(directory)) require_unchanged_input(directory, false);
+  if (log_.has_mark(Mark::task_input, path) || get_start_names(directory).contains(get_file_name(path)))
+    refuse_change(path, "it is missing");
 }
 
 void RepeatedInputs::repeat_link(const std::string& path, const std::string& target, Scope scope) {
@@ -66,18 +126,10 @@ void RepeatedInputs::repeat_link(const std::string& path, const std::string& tar
   if (!role_.is_follower) log_.add_link(path, target);
 }
 
-bool RepeatedInputs::resembles_input(const std::string& path) {
-  const auto siblings = get_descendants(log_.get_histories(), get_parent_path(path));
-  return std::any_of(siblings.begin(), siblings.end(), [&](const auto& entry) {
-    return entry.second.fingerprint && get_parent_path(entry.first) == get_parent_path(path) &&
-           Path(entry.first).extension() == Path(path).extension();
-  });
-}
-
 void RepeatedInputs::repeat_listing(const std::string& directory, const Caller& caller, bool is_in_journal,
                                     const std::function<bool(const std::string& name)>& holds_changes,
                                     InputLog::Names& original_names, std::map<std::string, FileKind>& entries) {
-  const bool has_modules = std::ranges::any_of(original_names, is_python_entry);
+  if (caller.is_import) return;  // The modules that it then reads are inputs.
   const auto& listings = log_.get_history(directory).listings;
   const auto first_run = listings.find(caller.position);
   const std::size_t index = first_run != listings.end() ? listing_counts_[{directory, caller.position}]++ : 0;
@@ -87,27 +139,40 @@ void RepeatedInputs::repeat_listing(const std::string& directory, const Caller& 
     const std::string path = directory + '/' + name;
     const bool is_added =
         is_repeat ? !first_run->second[index]->contains(name) : is_unlogged && has_changed(path, false);
-    if (!is_added || is_python_entry(name) || holds_changes(name) || is_changed_by_run(path)) return false;
-    // A spare has no log, and would list the file. That is harmless in a wait, and in a listing of Python's importer.
+    if (!is_added || holds_changes(name) || is_changed_by_run(path)) return false;
+    // A spare has no log, and would list the file. That is harmless in a wait.
     const bool is_wait = is_repeat && first_run->second.size() >= min_poll_count;
-    if (has_other_machines_ && !is_in_journal && (has_modules ? resembles_input(path) : !is_wait))
+    if (has_other_machines_ && !is_in_journal && !is_wait)
       refuse_change(path, is_repeat ? "it was missing when the run first listed its directory" : unlogged_change_cause);
     return is_repeat && entries.erase(name) != 0;
   });
-  for (const std::string& name : is_repeat && !has_modules ? *first_run->second[index] : InputLog::Names()) {
+  for (const std::string& name : is_repeat ? *first_run->second[index] : InputLog::Names()) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (!entries.contains(name) && first_run->second.back()->contains(name) && !read_attributes(path).exists())
       refuse_change(path, "the run has listed it, and it is missing");
   }
+  if (caller.scope == Scope::task && has_other_machines_) {
+    log_.share_start_time();
+    const auto require_names = [&](const InputLog::Names& names) {
+      for (const std::string& name : names) {
+        const std::string path = fmt::format("{}/{}", directory, name);
+        if (!entries.contains(name) && !name.starts_with(hidden_name_prefix) && !read_attributes(path).exists())
+          refuse_change(path, "it is missing, and a task of a failed machine may have listed it");
+      }
+    };
+    const InputLog::Names& listed_names = log_.merge_task_listing(directory, original_names);
+    if (is_unlogged) require_names(listed_names);
+    if (is_unlogged) require_names(get_start_names(directory));
+  }
   if (role_.is_executing) log_.add_listing(directory, caller.position, original_names);
 }
 
-bool RepeatedInputs::has_changed(const std::string& path, bool includes_content) const {
+bool RepeatedInputs::has_changed(const std::string& path, bool includes_content) {
   struct stat status {};
   if (lstat(path.c_str(), &status) != 0) return false;
   const auto get_nanoseconds = [](timespec time) { return time.tv_sec * nanoseconds_per_second + time.tv_nsec; };
   const auto is_in_earlier_epoch = [&](std::int64_t time) {
-    return log_.get_start_time() < time && time <= role_.start_time;
+    return log_.share_start_time() < time && time <= role_.start_time;
   };
   const std::int64_t change_time = get_nanoseconds(status.st_ctim);
   const std::int64_t creation_time = read_creation_time(path);
@@ -115,7 +180,9 @@ bool RepeatedInputs::has_changed(const std::string& path, bool includes_content)
   if (is_in_earlier_epoch(change_time) && (includes_content || change_time != get_nanoseconds(status.st_mtim)))
     return true;
   if (S_ISLNK(status.st_mode)) return is_in_earlier_epoch(change_time);
-  return is_in_earlier_epoch(creation_time) && (!S_ISDIR(status.st_mode) || creation_time != change_time);
+  std::error_code ignored;
+  return is_in_earlier_epoch(creation_time) &&
+         (!S_ISDIR(status.st_mode) || creation_time != change_time || std::filesystem::is_empty(path, ignored));
 }
 
 void RepeatedInputs::require_unchanged_input(const std::string& path, bool includes_content) {

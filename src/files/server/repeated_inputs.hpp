@@ -11,6 +11,9 @@ inline constexpr const char* added_file_cause = "it exists, and did not when the
 /// Python lists the directories of its search path, and must find a module that the user has added.
 inline bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
 
+/// Lists the top of `working_directory`, and the other directories in which libraries look for optional files.
+InputLog::Snapshot create_start_snapshot(const std::string& working_directory);
+
 /// Compares the look-ups, symbolic links and listings of a recovery with the InputLog. A
 /// difference that the run has not caused throws ChangedInputError.
 class RepeatedInputs {
@@ -42,11 +45,16 @@ class RepeatedInputs {
   void refuse_change(const std::string& path, std::string_view cause);
 
  private:
-  [[nodiscard]] bool may_lack_logs() const { return has_other_machines_ && role_.epoch > 1; }
+  [[nodiscard]] bool may_lack_logs() const {
+    return has_other_machines_ && role_.epoch > log_.get_options().first_epoch;
+  }
   /// Whether `path` has been created or renamed during an earlier epoch, or, with `includes_content`, modified.
-  [[nodiscard]] bool has_changed(const std::string& path, bool includes_content) const;
-  /// Whether an earlier epoch has read a file in the directory of `path` that has the same extension.
-  bool resembles_input(const std::string& path);
+  bool has_changed(const std::string& path, bool includes_content);
+  /// Throws if a task of a failed machine may have found `path`, which is absent.
+  void require_no_removal(const std::string& path);
+  /// Returns the names that `directory` had at the start, if the marks of a failed machine may be lost. Throws if
+  /// those are unknown, and it has changed since.
+  const InputLog::Names& get_start_names(const std::string& directory);
   bool is_changed_by_run(const std::string& path);
 
   InputLog& log_;
@@ -55,6 +63,8 @@ class RepeatedInputs {
   const std::string& working_directory_;
   const bool has_other_machines_;
   std::map<std::pair<std::string, std::uint64_t>, std::size_t> listing_counts_;  ///< By directory and position.
+  std::set<std::string> found_paths_;                                            ///< By tasks.
+  std::set<std::pair<std::string, bool>> verified_lookups_;                      ///< With whether the file exists.
   std::uint64_t task_file_count_ = 0;
 };
 
