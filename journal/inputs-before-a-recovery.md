@@ -33,6 +33,6 @@ times, so a mark in the journal notes each input of a task.
 
 - *A wait that times out.* Three look-ups at one position with no launch since count as a wait, which must survive the arrival of its file. A program that has given up
   makes the same calls. Treating a printed line as the end of the wait refuses limits-recovery-accepts-expected-files. How often such a loop looks depends on the clock, so it has no sequential result.
-- *Evidence that only a lost disk had.* A task of the lost machine has listed or tested a file without reading it, or has read one on a separate disk, and the user removes it, or adds the tested one.
+- *Evidence that only a lost disk had,* [since closed by stops](evidence-of-a-lost-machine.md). A task of the lost machine has listed or tested a file without reading it, or has read one on a separate disk, and the user removes it, or adds the tested one.
   Applying the times to a mere test refused the gate files of two existing tests, for which a task of the lost machine was waiting.
   Only the time of the directory shows a removal, and an editor's backup changes it too. Or a spare lists a new file beside Python modules, with an extension that the run has not read.

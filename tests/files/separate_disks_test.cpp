@@ -155,13 +155,17 @@ TEST_F(SeparateDisksTest, ATakeoverRefusesToStartAHiddenLogOfTheLostMachine) {
 }
 
 TEST_F(SeparateDisksTest, ATakeoverCreatesUnlistedFilesThatCannotContinueOthers) {
-  run_shell("for index in 0 1 2; do mkdir disk-$index; ln -s ../disk-$index $index/logs; done");
-  const CommandResult result = run_and_lose_coordinator(
-      {"checkpoint:", "sh:test -e logs/log || echo 1 > logs/log", "task:true", gate,
-       "sh:echo 2 > logs/summary; scratch=$(mktemp -d -p logs); echo 3 >> $scratch/log; rm -r $scratch"},
-      "test -s disk-0/log");
+  start_machines(
+      {"checkpoint:", "sh:cd ../shared; test -e log || echo 1 > log", "task:true", gate,
+       "sh:cd ../shared; echo 2 > summary; scratch=$(mktemp -d -p .); echo 3 >> $scratch/log; rm -r $scratch"});
+  wait_for_gate();
+  ASSERT_TRUE(wait_until([&] { return run_shell("cat shared/log 2>&1") == "1\n"; }));
+  machines.erase(0);
+  run_shell("rm shared/log");  // It was on the disk of that machine.
+  open_gate();
+  const CommandResult result = wait_for_machines();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(run_shell("cat disk-[12]/log disk-[12]/summary"), "1\n2\n");
+  EXPECT_EQ(run_shell("cat shared/*"), "1\n2\n");
 }
 
 TEST_F(SeparateDisksTest, AcceptingAChangedProgramDoesNotCoverALaterTakeover) {

@@ -207,6 +207,7 @@ class SeparateDisksTest : public OutputCommandTest {
     for (int node = first_node; node < node_count; ++node) {
       Arguments command{"env",
                         should_load_store ? "LOAD_STORE=1" : "--",
+                        "REPRISE_DIRECT_PATHS=" + (directory / "gate").string(),  // No survivor knows of the wait.
                         get_program_path("reprise"),
                         subcommand,
                         "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4",

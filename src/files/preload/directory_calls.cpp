@@ -21,6 +21,7 @@
 
 // These are null unless the process has started with CPython.
 extern "C" {
+// NOLINTBEGIN(readability-identifier-naming)
 [[gnu::weak]] void* PyGILState_GetThisThreadState();
 [[gnu::weak]] int PyGILState_Ensure();
 [[gnu::weak]] void PyGILState_Release(int state);
@@ -28,6 +29,7 @@ extern "C" {
 [[gnu::weak]] void* PyDict_GetItemString(void* dictionary, const char* key);
 [[gnu::weak]] const char* PyUnicode_AsUTF8(void* text);
 [[gnu::weak]] void PyErr_Clear();
+// NOLINTEND(readability-identifier-naming)
 }
 
 using namespace reprise::files;

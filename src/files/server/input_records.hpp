@@ -176,7 +176,7 @@ class InputRecords {
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
   std::vector<Resume> resumes_;          ///< Those of this history, in their order.
   std::string executable_path_;
-  std::int64_t start_time_ = log_.get_start_time();
+  std::int64_t start_time_ = log_.get_options().start_time;
   bool has_used_outputs_ = false;
   bool is_resume_ = false;
 };

@@ -62,7 +62,10 @@ bool OriginalSizes::is_unlisted(const std::string& path) const {
   std::string directory = get_parent_path(path);
   for (std::string ancestor = directory; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
     const auto change = view_.changes.find(ancestor);
-    if (change != view_.changes.end() && change->second.is_temporary) return false;
+    // mktemp(1) and Python do not call mkdtemp().
+    const bool has_random_name =
+        get_file_name(ancestor).starts_with("tmp") && (read_attributes(ancestor).mode & ACCESSPERMS) == S_IRWXU;
+    if (change != view_.changes.end() && (change->second.is_temporary || has_random_name)) return false;
     is_listed &= !unlisted_directories_.contains(hash_path(ancestor));
   }
   if (is_listed) return false;
