@@ -25,7 +25,7 @@ A journal on a network file system counts as shared, so those agents list nothin
 Two tests of tests/output opened a gate for a task of the destroyed machine. They now name it in `REPRISE_DIRECT_PATHS`, as a user must.
 
 **What no survivor can see.** On separate disks: a file that only the lost machine had, one that was both added and removed during the run, and a change
-before the start of the surviving agent. The manual states the precondition, which needs a second reader.
+before the start of the surviving agent. The manual states the precondition.
 
 ## Directories with Python modules
 
@@ -39,3 +39,9 @@ The record of sizes now also has the directories that were not listed completely
 A writer on another machine refuses to create a file on a local disk in such a directory, or outside the working directory. `O_EXCL`, `O_TRUNC` without a
 look-up, a directory of `mkdtemp` or a new private one whose name starts with `tmp`, and a file that the former writer has reported are exempt. With a shared journal, the host name tells that the machine is another one. That comparison
 ends with the invocation, since the next job of a chain may have other hosts.
+
+## Second reading of the precondition
+
+The only stop for a file that no survivor has seen is to refuse every recovery after a lost machine on separate disks, since the survivors cannot know whether a
+task of that machine has looked at all. Replicating each look-up would be exact, but a task that finds different files on different machines is already no
+deterministic function of its inputs. Accepted.
