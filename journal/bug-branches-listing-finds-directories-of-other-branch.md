@@ -13,6 +13,4 @@ named it. Members of a store are checked against `created-outputs`, as originals
 
 **Cost.** One request and one symbolic link for each such directory.
 
-**What remains.** A look-up of the directory's own name finds it.
-
-**Open case.** limits-branch-finds-other-directory, for that look-up.
+**Later.** Look-ups [now use the same rule](branches-and-their-files.md).

@@ -49,7 +49,8 @@ class CheckpointOutputs {
   void add_forgotten_outputs();
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
   bool restore_output(const std::string& path);
-  /// Throws Error if a call of open(2) with `flags` would read or continue the content of another version.
+  /// Throws Error if a call of open(2) with `flags` would read or continue the content of another version, or
+  /// create a file in a directory of another branch.
   void check_open(const std::string& path, int flags, const Access& access);
 
  private:

@@ -351,7 +351,7 @@ bool FileView::is_created_later(const FileState& file) {
   // What seems to be a member of a store may be an output inside it.
   if (file.source != FileSource::original && changes.contains(file.path)) return false;
   return (file.source == FileSource::original &&
-          journal.read_note(get_note_name("absent", path)) >= skipped_position) ||
+          (journal.read_note(get_note_name("absent", path)) >= skipped_position || is_later_directory(*this, path))) ||
          created_outputs.is_of_other_branch(path) || is_later_local_output(*this, path);
 }
 
@@ -643,7 +643,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory || is_store_part(*this, path) ||
-        is_later_entry(*this, path, kind)) {
+        is_later_entry(*this, directory, name)) {
       kind = FileKind::absent;
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;

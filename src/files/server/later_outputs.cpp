@@ -18,15 +18,6 @@ Path get_creation_link(FileView& view, const std::string& path) {
   return view.journal.get_output_directory() / "local-creations" / view.get_note_name("path", path);
 }
 
-// A look-up still finds the directory, since the program may rely on it as on one that the user has created.
-bool is_later_directory(FileView& view, const std::string& path) {
-  const auto usage = view.usages.find(path);
-  if (usage != view.usages.end() && (usage->second.holds_outputs || usage->second.is_observed)) return false;
-  if (!view.journal.read_note(view.get_note_name(directory_note_kind, path))) return false;
-  const FileState directory = view.resolve_path(path, false, internal_access);
-  return directory.is_directory() && view.list_directory(directory, internal_access).empty();
-}
-
 /// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
 /// it gets rank 0. No writer uses its journal, so the entry is of epoch 0.
 void keep_renamed_original(FileView& view, const std::string& path, const FileAttributes& original) {
@@ -91,11 +82,31 @@ void note_output_directories(FileView& view, std::string directory) {
   }
 }
 
-bool is_later_entry(FileView& view, const std::string& path, FileKind kind) {
-  if (view.changes.contains(path)) return false;
-  if (is_later_local_output(view, path)) return !view.resolve_path(path, false, internal_access).exists();
-  if (view.skipped_position != 0) return false;
-  return (kind == FileKind::directory || kind == FileKind::absent) && is_later_directory(view, path);
+bool is_later_directory(FileView& view, const std::string& path) {
+  const FileView::Usage& usage = view.usages[path];
+  return view.skipped_position == 0 && !usage.holds_outputs && !usage.was_directory &&
+         view.journal.read_note(view.get_note_name(directory_note_kind, path)) &&
+         view.list_directory({{FileKind::directory}, path, FileSource::original, path, path}, internal_access).empty();
+}
+
+// A `mkdir -p` before the resume leaves no trace, and a program may ignore the failure of its open(2).
+void refuse_file_in_later_directory(FileView& view, const std::string& path) {
+  if (!view.role.is_executing || !view.records.is_resume()) return;
+  const FileState directory = view.resolve_path(get_parent_path(path), true, internal_access);
+  if (directory.exists() || directory.source != FileSource::original ||
+      !read_attributes(directory.path).is_directory() || !is_later_directory(view, directory.path))
+    return;
+  throw Error(
+      fmt::format("the program creates {}, but its directory exists only for an output after the checkpoint. Create "
+                  "that directory in the program, or put a file into it before the resume",
+                  view.format_path(path)));
+}
+
+// A resolution of the whole path would call is_later_directory(), which lists `directory` again.
+bool is_later_entry(FileView& view, const FileState& directory, const std::string& name) {
+  const std::string path = directory.path + '/' + name;
+  return !view.changes.contains(path) && is_later_local_output(view, path) &&
+         !view.resolve_entry(directory, name, internal_access).exists();
 }
 
 }  // namespace reprise::files

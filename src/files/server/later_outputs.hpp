@@ -18,7 +18,11 @@ std::optional<std::uint64_t> find_creation_position(FileView& view, const std::s
 bool is_later_local_output(FileView& view, const std::string& path);
 /// A node is about to create `directory` and its missing parents.
 void note_output_directories(FileView& view, std::string directory);
-/// Whether a listing must omit the entry `path`. `kind` is FileKind::absent if it is unknown.
-bool is_later_entry(FileView& view, const std::string& path, FileKind kind);
+/// Whether the real `path` is such a directory, and has no entry in the view.
+bool is_later_directory(FileView& view, const std::string& path);
+/// Throws Error if the creation of `path` would fail only because the view hides its directory for that reason.
+void refuse_file_in_later_directory(FileView& view, const std::string& path);
+/// Whether a listing must omit the entry `name` of `directory`, which it would not resolve otherwise.
+bool is_later_entry(FileView& view, const FileState& directory, const std::string& name);
 
 }  // namespace reprise::files
