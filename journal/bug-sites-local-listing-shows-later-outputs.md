@@ -15,4 +15,4 @@ file until its launch. `collect` writes the same notes. A new rank 0 needs none 
 
 **Cost.** Under `local`, one more request for each output and one more symbolic link for each path.
 
-**What remains.** The notes are not synced. They lack the files that 0.4.0 has published.
+**What remains.** The notes are not synced. They lack the files that 0.4.0 has published, so [such a listing stops](branches-and-their-files.md).

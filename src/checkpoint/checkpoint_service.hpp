@@ -50,8 +50,9 @@ struct CheckpointId {
 
 struct ResumePoint {
   CheckpointId id;
-  std::string metadata;          ///< As passed to finish_checkpoint() on node 0.
-  bool is_log_complete = false;  ///< No part of the log has been discarded.
+  std::string metadata;           ///< As passed to finish_checkpoint() on node 0.
+  bool is_log_complete = false;   ///< No part of the log has been discarded.
+  bool may_start_branch = false;  ///< It is named, or it is not the newest and furthest of the kept checkpoints.
 };
 
 /// What a fast-forward reads of a checkpoint. The calls block.

@@ -148,8 +148,11 @@ class Client final : public StorageClient {
 
   std::optional<ResumePoint> get_resume_point() override {
     if (!options_.resume_record) return std::nullopt;
-    return ResumePoint{options_.resume_record->id, get_reader().read_metadata(),
-                       get_reader().get_manifest().log_gap.block_count == 0};
+    const CommitRecord& record = *options_.resume_record;
+    const auto is_later = [&](const CheckpointId& id) { return id.position > record.id.position; };
+    return ResumePoint{
+        record.id, get_reader().read_metadata(), get_reader().get_manifest().log_gap.block_count == 0,
+        !record.id.name.empty() || record.selected_index != 0 || std::ranges::any_of(record.retained, is_later)};
   }
 
   std::string read_log(std::uint64_t offset, std::size_t size) override { return get_reader().read_log(offset, size); }

@@ -161,7 +161,8 @@ enum class Operation : std::uint8_t {
   report_published_outputs,
   report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
   report_stalled_launch,  ///< The same, but the issuing thread waits for tasks.
-  expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
+  /// `value` is the checkpoint's position. `flags` is 1 for a resume, and 2 for one with Resume::is_legacy_branch.
+  expect_records,
   start_execution,
   take_new_records,
   merge_records,

@@ -258,11 +258,13 @@ bool restore_output(const std::string& path) {
   return send_request({Operation::restore_output, {Scope::runtime}}, path).value != 0;
 }
 
-void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume,
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume, bool is_legacy_branch,
                           const std::string& other_base_directory) {
   if (get_interface() == nullptr) return;
-  call_server({Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? 1 : 0, position},
-              other_base_directory);
+  const int resume_flags = is_legacy_branch ? 2 : 1;
+  call_server(
+      {Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? resume_flags : 0, position},
+      other_base_directory);
 }
 
 void start_execution() {

@@ -77,7 +77,7 @@ void report_missing_output(const std::string& path, std::uint64_t size, std::uin
 bool restore_output(const std::string& path);
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
-void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume,
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume, bool is_legacy_branch,
                           const std::string& other_base_directory);
 /// Ends the fast-forward. On rank 0, the process's copies replace the real files.
 void start_execution();

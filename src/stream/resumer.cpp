@@ -84,7 +84,8 @@ void Resumer::load_target(const ResumePoint& point) {
   const auto& [relative_base, absolute_base] = target_->base_directory;
   const bool is_same_base = absolute_base == get_base_directory() ||
                             relative_base == get_base_directory().lexically_relative(files::get_agent_directory());
-  files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_,
+  const bool is_legacy_branch = point.may_start_branch && point.id.origin_epoch == 0 && target_->legacy_end_position;
+  files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_, is_legacy_branch,
                               is_same_base ? "" : absolute_base);
   // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
   if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&

@@ -495,6 +495,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
 
 void CheckpointOutputs::check_open(const std::string& path, int flags, const Access& access) {
   if ((flags & O_CREAT) != 0) refuse_file_in_later_directory(view_, path);
+  if ((flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0) check_legacy_read(view_, path);
   // A library may open a file for reading and writing, and then replace it.
   const bool uses_content = (flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0 &&
                             ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0);

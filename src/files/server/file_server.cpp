@@ -508,7 +508,7 @@ FileReply FileServer::handle_request(Request request) {
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       base_directory_.expect_directory(request.paths[0]);
       view_.records.expect_records(read_peer_file(request.pid, request.directories[0]), request.value,
-                                   request.flags != 0);
+                                   request.flags != 0, request.flags == 2);
       return {};
     case Operation::start_execution:
       return start_execution(request);

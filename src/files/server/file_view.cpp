@@ -657,8 +657,9 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
-  if (access.caller.scope != Scope::runtime)
-    repeat_listing(directory, access.caller, std::move(original_names), entries);
+  if (access.caller.scope == Scope::runtime) return entries;
+  check_legacy_listing(*this, directory, original_names);
+  repeat_listing(directory, access.caller, std::move(original_names), entries);
   return entries;
 }
 

@@ -203,6 +203,7 @@ class FileView {
   [[nodiscard]] bool is_direct(const std::string& path) const;
   /// Whether another process than the writer knows from the real file that the output `path` exists.
   bool is_published_for_reader(const std::string& path, const Access& access);
+  [[nodiscard]] const KeptVersion* find_kept_version(const FileState& file) const;
 
  private:
   [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
@@ -219,7 +220,6 @@ class FileView {
   [[nodiscard]] bool is_superseded(const FileState& file) const;
   [[nodiscard]] bool is_input(const FileState& file) const;
   [[nodiscard]] std::uint64_t get_lookup_position(const FileState& file) const;
-  [[nodiscard]] const KeptVersion* find_kept_version(const FileState& file) const;
   /// Sets the attributes and the location of an original or an output.
   void resolve_version(FileState& file, bool is_parent_complete, const Access& access);
   void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;

@@ -38,7 +38,7 @@ std::string encode_document(const nlohmann::json& document) {
 std::vector<Resume> decode_resumes(const nlohmann::json& document) {
   std::vector<Resume> resumes;
   for (const nlohmann::json& item : document.value(resumes_key, nlohmann::json::array()))
-    resumes.push_back({item.at(0), item.at(1), item.at(2)});
+    resumes.push_back({item.at(0), item.at(1), item.at(2), item.size() > 3 && item.at(3).get<bool>()});
   return resumes;
 }
 
@@ -276,7 +276,8 @@ void InputRecords::refuse_input(const std::string& path, const InputRecord& know
                       known.is_declared);
 }
 
-void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {
+void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume,
+                                  bool is_legacy_branch) {
   const nlohmann::json document = decode_document(bytes);
   known_records_ = decode_records(document);
   writer_records_ = {};
@@ -301,7 +302,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   start_time_ = document.value(start_time_key, journal_.is_created() ? journal_.read_start_time() : start_time_);
   is_resume_ = is_resume;
   resumes_ = decode_resumes(document);
-  if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch});
+  if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch, is_legacy_branch});
   ++record_count_;
   for (auto& [path, known] : known_records_) {
     // Issuing runs ahead, so a checkpoint also has records from after its position.
@@ -438,7 +439,8 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
   document[start_time_key] = start_time_;
   if (has_used_outputs_) document[output_use_key] = true;
   for (const Resume& resume : resumes_)
-    document[resumes_key].push_back({resume.start_position, resume.origin_epoch, resume.first_epoch});
+    document[resumes_key].push_back(
+        {resume.start_position, resume.origin_epoch, resume.first_epoch, resume.is_legacy_branch});
   nlohmann::json& directories = document[directories_key] = nlohmann::json::array({working_directory_});
   for (const std::string& directory : former_directories_) {
     if (directories.size() <= max_former_directory_count) directories.push_back(directory);

@@ -58,6 +58,7 @@ struct Resume {
   std::uint64_t start_position = 0;
   std::uint64_t origin_epoch = 0;  ///< Of that checkpoint.
   std::uint64_t first_epoch = 0;
+  bool is_legacy_branch = false;  ///< Version 0.4.0 has saved that checkpoint, and may have run beyond it.
 
   /// Whether the task that `epoch` has run at `position` is outside the history that this resume continues.
   [[nodiscard]] bool abandons_task(std::uint64_t position, std::uint64_t epoch) const {
@@ -103,7 +104,7 @@ class InputRecords {
   [[nodiscard]] bool was_absent_elsewhere(const std::string& path) const;
 
   /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
-  void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume);
+  void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume, bool is_legacy_branch = false);
   /// Whether every file that an earlier invocation has read still exists.
   [[nodiscard]] bool has_all_inputs() const;
   /// Returns an empty text if this process has seen nothing new since the last call. Throws RetryRequest while a
@@ -132,6 +133,7 @@ class InputRecords {
   [[nodiscard]] bool is_of_other_branch(std::uint64_t position, std::uint64_t epoch) const;
   /// Whether version 0.4.0 or an earlier one has run the task at `position` of this history.
   [[nodiscard]] bool precedes_upgrade(std::uint64_t position) const;
+  [[nodiscard]] bool is_legacy_branch() const { return !resumes_.empty() && resumes_.front().is_legacy_branch; }
 
  private:
   using Records = std::map<std::string, InputRecord>;

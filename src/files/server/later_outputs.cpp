@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -33,6 +34,14 @@ void keep_renamed_original(FileView& view, const std::string& path, const FileAt
   version.content_name = view.journal.keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
   view.journal.add_version(version);
   view.journal.prepare_sync()();
+}
+
+[[noreturn]] void refuse_legacy_resume(const std::string& use) {
+  throw Error(
+      fmt::format("cannot resume: the program {}, and Reprise 0.4, which has started this run, kept no record of its "
+                  "later outputs. Write the checkpoint's fields to a store with `reprise export`, and start a new run "
+                  "that reads them with load_fields",
+                  use));
 }
 
 }  // namespace
@@ -100,6 +109,39 @@ void refuse_file_in_later_directory(FileView& view, const std::string& path) {
       fmt::format("the program creates {}, but its directory exists only for an output after the checkpoint. Create "
                   "that directory in the program, or put a file into it before the resume",
                   view.format_path(path)));
+}
+
+void check_legacy_read(FileView& view, const std::string& path) {
+  if (!view.records.is_legacy_branch()) return;
+  const FileState file = view.resolve_path(path, true, internal_access);
+  if (file.source != FileSource::output || file.is_directory() || !view.records.precedes_upgrade(file.version - 1))
+    return;
+  // A read has made its version permanent. Other content in the journal may be a link of the later version.
+  if (has_kept_content(file) && view.find_kept_version(file)->is_permanent) return;
+  refuse_legacy_resume(fmt::format("reads the output {}, which may be a later version", view.format_path(file.path)));
+}
+
+void check_legacy_listing(FileView& view, const FileState& directory, const std::set<std::string>& original_names) {
+  if (!view.records.precedes_upgrade(0) || directory.source == FileSource::output) return;
+  const bool is_local = view.options.are_outputs_local && view.options.writer_notes != nullptr;
+  const std::set<std::string>* first_names = view.journal.find_listing(directory.path, 0);
+  // A fast-forward repeats the listings in the journal, which only the machine of rank 0 has.
+  if (view.role.is_executing ? !is_local && !view.records.is_legacy_branch() : !is_local || first_names != nullptr)
+    return;
+  const auto changes = get_descendants(view.changes, directory.path);
+  const bool has_outputs = std::any_of(changes.begin(), changes.end(), [&](const auto& entry) {
+    return entry.second.source == FileSource::output && get_parent_path(entry.first) == directory.path;
+  });
+  // Python's importer lists the directories of modules.
+  if (std::ranges::any_of(original_names, is_python_entry)
+          ? !is_local || !has_outputs
+          : !has_outputs && !(is_local && is_within(directory.path, view.options.working_directory)))
+    return;
+  for (const std::string& name : original_names) {
+    if (first_names != nullptr && first_names->contains(name)) continue;
+    refuse_legacy_resume(
+        fmt::format("lists {}, which may be a later output", view.format_path(directory.path + '/' + name)));
+  }
 }
 
 // A resolution of the whole path would call is_later_directory(), which lists `directory` again.

@@ -22,6 +22,9 @@ void note_output_directories(FileView& view, std::string directory);
 bool is_later_directory(FileView& view, const std::string& path);
 /// Throws Error if the creation of `path` would fail only because the view hides its directory for that reason.
 void refuse_file_in_later_directory(FileView& view, const std::string& path);
+/// Version 0.4.0 left no notes. These throw Error if a read or a listing may show what it has published later.
+void check_legacy_read(FileView& view, const std::string& path);
+void check_legacy_listing(FileView& view, const FileState& directory, const std::set<std::string>& original_names);
 /// Whether a listing must omit the entry `name` of `directory`, which it would not resolve otherwise.
 bool is_later_entry(FileView& view, const FileState& directory, const std::string& name);
 

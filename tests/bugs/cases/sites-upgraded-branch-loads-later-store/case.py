@@ -21,7 +21,8 @@ def check_branch(scenario: Scenario) -> Verdict:
     else:
         run_checked("tar", "xf", scenario.find_source("disks.tar.xz"))
     branch = scenario.complete_run("--resume-from spin-up --accept-changed-program", [*COMMAND, "--load"], directory)
-    is_refused = not scenario.is_control and branch.status == 1 and "state.zarr" in branch.error
+    is_named = "state.zarr" in branch.error and "`reprise export`" in branch.error
+    is_refused = not scenario.is_control and branch.status == 1 and is_named
     is_exact = branch.result == (0, "loaded step 1\n")
     return is_exact or is_refused, "step 1, or an error that names the store", branch.describe_result()
 
