@@ -61,7 +61,7 @@ void parse_run_status(std::string_view input) {
   std::fflush(stdout);
   const Descriptor standard_output(dup(STDOUT_FILENO));
   dup2(Descriptor(open("/dev/null", O_WRONLY)).get(), STDOUT_FILENO);
-  try_parse([&] { cli::print_status(path.parent_path(), input.size() % 2 == 0); });
+  try_parse([&] { cli::print_status(path.parent_path(), input.size() % 2 == 0, false); });
   std::fflush(stdout);
   dup2(standard_output.get(), STDOUT_FILENO);
 }
