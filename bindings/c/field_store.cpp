@@ -40,25 +40,61 @@ std::vector<NamedField> convert_fields(const reprise_named_field* fields, std::s
   return converted;
 }
 
+/// Adds each attribute that names a field to that one of `fields`, and returns the others.
+Attributes distribute_attributes(std::span<const reprise_attribute> attributes, std::vector<NamedField>& fields) {
+  Attributes store_attributes;
+  for (const reprise_attribute& attribute : attributes) {
+    Attributes* target = &store_attributes;
+    if (attribute.field_name != nullptr) {
+      const auto field = std::ranges::find(fields, attribute.field_name, &NamedField::name);
+      if (field == fields.end()) throw UsageError(fmt::format("no field has the name \"{}\"", attribute.field_name));
+      target = &field->attributes;
+    }
+    auto& value = (*target)[check_text(attribute.name, "an attribute's name")];
+    attribute.text != nullptr ? value = attribute.text : value = attribute.number;
+  }
+  return store_attributes;
+}
+
 }  // namespace
 
 void reprise_save_fields(const char* path, const reprise_named_field* fields, size_t field_count,
                          const reprise_attribute* attributes, size_t attribute_count) {
   call_runtime(__func__, [&](BindingState& state, CallSite site) {
     std::vector<NamedField> named_fields = convert_fields(fields, field_count);
-    Attributes store_attributes;
-    for (const reprise_attribute& attribute : std::span(attributes, attribute_count)) {
-      Attributes* target = &store_attributes;
-      if (attribute.field_name != nullptr) {
-        const auto field = std::ranges::find(named_fields, attribute.field_name, &NamedField::name);
-        if (field == named_fields.end())
-          throw UsageError(fmt::format("no field has the name \"{}\"", attribute.field_name));
-        target = &field->attributes;
-      }
-      auto& value = (*target)[check_text(attribute.name, "an attribute's name")];
-      attribute.text != nullptr ? value = attribute.text : value = attribute.number;
-    }
+    const Attributes store_attributes = distribute_attributes({attributes, attribute_count}, named_fields);
     state.runtime.save_fields(check_text(path, "path"), named_fields, store_attributes, site);
+  });
+}
+
+void reprise_append_fields(const char* path, const reprise_named_field* fields, size_t field_count, double time,
+                           const reprise_history_options* options) {
+  call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    const reprise_history_options given = options != nullptr ? *options : reprise_history_options{};
+    HistoryOptions converted{.is_single_precision = given.is_single_precision};
+    if (given.time_units != nullptr) converted.time_units = given.time_units;
+    if (given.calendar != nullptr) converted.calendar = given.calendar;
+    std::vector<NamedField> named_fields = convert_fields(fields, field_count);
+    std::ranges::move(convert_fields(given.constants, given.constant_count), std::back_inserter(named_fields));
+    converted.attributes = distribute_attributes({given.attributes, given.attribute_count}, named_fields);
+    const auto first_constant = named_fields.begin() + static_cast<std::ptrdiff_t>(field_count);
+    converted.constants.assign(first_constant, named_fields.end());
+    named_fields.erase(first_constant, named_fields.end());
+    state.runtime.append_fields(check_text(path, "path"), named_fields, time, converted, site);
+  });
+}
+
+reprise_field reprise_create_mean(const char* name, const reprise_partition* tiles, size_t component_count) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    const Handle mean =
+        state.runtime.create_dynamic_mean(check_text(name, "name"), import_partition(tiles), component_count, site);
+    return reprise_field{mean.slot, mean.generation};
+  });
+}
+
+void reprise_add_to_mean(reprise_field mean, reprise_field field, const reprise_partition* tiles, double duration) {
+  call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    state.runtime.add_to_dynamic_mean(get_handle(mean), get_handle(field), import_partition(tiles), duration, site);
   });
 }
 

@@ -9,6 +9,43 @@ subroutine reprise_save_fields(path, fields, attributes)
   call c_save_fields(path, fields, attributes)
 end subroutine
 
+! Adds a record of an array of reprise_named_field to the Zarr store `path`, and resets the means among them. Does not
+! block. `constants` are fields without a time dimension. The default `time_units` are 'seconds since 1970-01-01'.
+subroutine reprise_append_fields(path, fields, time, attributes, constants, time_units, calendar, is_single_precision)
+  character(*, c_char), intent(in) :: path
+  type(*), intent(in) :: fields(..)
+  real(c_double), intent(in) :: time
+  type(*), intent(in), optional :: attributes(..), constants(..)
+  character(*, c_char), intent(in), optional :: time_units, calendar
+  logical, intent(in), optional :: is_single_precision
+  logical(c_bool) :: is_single
+  character(256, c_char) :: units_text, calendar_text
+  is_single = .false.
+  units_text = ''
+  calendar_text = ''
+  if (present(is_single_precision)) is_single = is_single_precision
+  if (present(time_units)) units_text = time_units
+  if (present(calendar)) calendar_text = calendar
+  call c_append_fields(path, fields, time, attributes, constants, units_text, calendar_text, is_single)
+end subroutine
+
+! A field of sums in double precision, whose mean over time reprise_append_fields writes.
+function reprise_create_mean(name, tiles, component_count) result(mean)
+  character(*), intent(in) :: name
+  type(reprise_partition), intent(in) :: tiles
+  integer, intent(in), optional :: component_count
+  type(reprise_field) :: mean
+  mean = c_create_mean(trim(name)//c_null_char, tiles%c_partition, get_count(component_count))
+end function
+
+! Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`.
+subroutine reprise_add_to_mean(mean, field, tiles, duration)
+  type(reprise_field), intent(in) :: mean, field
+  type(reprise_partition), intent(in) :: tiles
+  real(c_double), intent(in) :: duration
+  call c_add_to_mean(mean, field, tiles%c_partition, duration)
+end subroutine
+
 ! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition. With `record`, it reads
 ! that index, from 1, of the store's leading dimension, which is the last in Fortran order and which the fields lack.
 subroutine reprise_load_fields(path, fields, record)

@@ -53,6 +53,21 @@ class Converter {
     return converted;
   }
 
+  std::vector<reprise_attribute> convert_attributes(std::span<const FortranAttribute> attributes) {
+    std::vector<reprise_attribute> converted;
+    for (const FortranAttribute& attribute : attributes) {
+      converted.push_back({convert_component(attribute.name), attribute.number, convert_component(attribute.text),
+                           convert_component(attribute.field_name)});
+    }
+    return converted;
+  }
+
+  /// Returns null for a blank argument.
+  const char* convert_argument(Descriptor argument) {
+    const std::string_view text = get_trimmed_text(*argument);
+    return text.empty() ? nullptr : convert_text(text);
+  }
+
  private:
   std::deque<std::string> texts_;
 };
@@ -74,14 +89,33 @@ void reprise_fortran_save_fields(Descriptor path, Descriptor fields, Descriptor 
     ArrayPacker packer;
     Converter converter;
     const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
-    std::vector<reprise_attribute> converted;
-    for (const FortranAttribute& attribute : get_elements<FortranAttribute>(packer, attributes, "attributes")) {
-      converted.push_back({converter.convert_component(attribute.name), attribute.number,
-                           converter.convert_component(attribute.text),
-                           converter.convert_component(attribute.field_name)});
-    }
+    const auto converted =
+        converter.convert_attributes(get_elements<FortranAttribute>(packer, attributes, "attributes"));
     reprise_save_fields(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size(),
                         converted.data(), converted.size());
+  });
+}
+
+void reprise_fortran_append_fields(Descriptor path, Descriptor fields, double time, Descriptor attributes,
+                                   Descriptor constants, Descriptor time_units, Descriptor calendar,
+                                   bool is_single_precision) {
+  report_errors("reprise_append_fields", [&] {
+    ArrayPacker packer;
+    Converter converter;
+    const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
+    const auto named_constants =
+        converter.convert_fields(get_elements<FortranNamedField>(packer, constants, "constants"));
+    const auto converted =
+        converter.convert_attributes(get_elements<FortranAttribute>(packer, attributes, "attributes"));
+    const reprise_history_options options{converter.convert_argument(time_units),
+                                          converter.convert_argument(calendar),
+                                          is_single_precision,
+                                          named_constants.data(),
+                                          named_constants.size(),
+                                          converted.data(),
+                                          converted.size()};
+    reprise_append_fields(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size(),
+                          time, &options);
   });
 }
 

@@ -44,6 +44,30 @@ interface
     type(*), intent(in), optional :: attributes(..)
   end subroutine
 
+  subroutine c_append_fields(path, fields, time, attributes, constants, time_units, calendar, is_single_precision) &
+    bind(c, name='reprise_fortran_append_fields')
+    import
+    character(*, c_char), intent(in) :: path, time_units, calendar
+    type(*), intent(in) :: fields(..)
+    real(c_double), value :: time
+    type(*), intent(in), optional :: attributes(..), constants(..)
+    logical(c_bool), value :: is_single_precision
+  end subroutine
+
+  type(reprise_field) function c_create_mean(name, tiles, component_count) bind(c, name='reprise_create_mean')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(c_ptr), value :: tiles
+    integer(c_size_t), value :: component_count
+  end function
+
+  subroutine c_add_to_mean(mean, field, tiles, duration) bind(c, name='reprise_add_to_mean')
+    import
+    type(reprise_field), value :: mean, field
+    type(c_ptr), value :: tiles
+    real(c_double), value :: duration
+  end subroutine
+
   subroutine c_load_fields(path, fields, record) bind(c, name='reprise_fortran_load_fields')
     import
     character(*, c_char), intent(in) :: path

@@ -231,6 +231,24 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
                                [](Runtime& runtime, CallSite site, const auto&... arguments) {
                                  runtime.save_fields(arguments..., site);
                                }));
+  type.def("_append_fields",
+           wrap_call<const std::string&, Fields, double, const std::string&, const std::string&, bool, Fields,
+                     const Attributes&>(
+               [](Runtime& runtime, CallSite site, const std::string& path, Fields fields, double time,
+                  const auto&... options) { runtime.append_fields(path, fields, time, {options...}, site); }));
+  type.def("_create_mean", [](PythonRuntime&, const std::string& name, const Partition& tiles, const py::dtype& dtype) {
+    const ValueType& type = ValueType::get(dtype);
+    return call_runtime([&](Runtime& runtime, CallSite site) {
+      return PythonField{runtime.create_dynamic_mean(name, tiles, type.element.size / sizeof(double), site), &type};
+    });
+  });
+  type.def(
+      "add_to_mean",
+      wrap_call<const PythonField&, const PythonField&, const Partition&, double>(
+          [](Runtime& runtime, CallSite site, const PythonField& mean, const PythonField& field, const Partition& tiles,
+             double duration) { runtime.add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site); }),
+      "mean"_a, "field"_a, "tiles"_a, "duration"_a,
+      "Adds the values that field has had for duration to mean. Both were created with tiles.");
   type.def("_load_fields",
            wrap_call<const std::string&, Fields>([](Runtime& runtime, CallSite site, const auto&... arguments) {
              return runtime.load_fields(arguments..., site);

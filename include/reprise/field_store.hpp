@@ -1,4 +1,4 @@
-// The arguments of Runtime::save_fields and Runtime::load_fields, which keep fields in a Zarr store.
+// The arguments of the calls of Runtime that write fields to files, and read them from files.
 #pragma once
 
 #include <cstddef>
@@ -42,6 +42,15 @@ struct NamedField {
   ScalarType scalar = ScalarType::none;
   bool is_big_endian = false;       ///< The byte order of `scalar` in the field, and in the array.
   std::vector<ElementRange> order;  ///< The array is the concatenation of these. The default is the whole field.
+};
+
+/// The optional arguments of Runtime::append_fields.
+struct HistoryOptions {
+  std::string time_units = "seconds since 1970-01-01";  ///< Of the time, as the CF conventions write them.
+  std::string calendar = "standard";
+  bool is_single_precision = false;     ///< Stores the record's fields of double precision in single precision.
+  std::vector<NamedField> constants{};  ///< Arrays without a time dimension, such as a mesh. They are stored once.
+  Attributes attributes{};              ///< Of the store. Those of its first record stay.
 };
 
 struct StoreDescription {

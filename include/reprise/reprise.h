@@ -152,6 +152,17 @@ typedef struct reprise_attribute {
   const char* field_name;  ///< Null for an attribute of the store itself.
 } reprise_attribute;
 
+/// All members may be zero.
+typedef struct reprise_history_options {
+  const char* time_units;                ///< The default is "seconds since 1970-01-01".
+  const char* calendar;                  ///< The default is "standard".
+  bool is_single_precision;              ///< Stores the record's fields of double precision in single precision.
+  const reprise_named_field* constants;  ///< Arrays without a time dimension, such as a mesh. They are stored once.
+  size_t constant_count;
+  const reprise_attribute* attributes;
+  size_t attribute_count;
+} reprise_history_options;
+
 typedef struct reprise_statistics {
   uint64_t tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count;
 } reprise_statistics;
@@ -196,6 +207,14 @@ uint64_t reprise_compute_checksum(void);
 /// Writes `fields` as a Zarr store, which is published as a whole like an output file. Does not block.
 void reprise_save_fields(const char* path, const reprise_named_field* fields, size_t field_count,
                          const reprise_attribute* attributes, size_t attribute_count);
+/// Adds a record with `fields` to the time axis of a Zarr store, and resets the means among them. `time` must increase
+/// from call to call, and `options` may be null. Does not block.
+void reprise_append_fields(const char* path, const reprise_named_field* fields, size_t field_count, double time,
+                           const reprise_history_options* options);
+/// A field of sums in double precision, whose mean since the previous record reprise_append_fields() writes.
+reprise_field reprise_create_mean(const char* name, const reprise_partition* tiles, size_t component_count);
+/// Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`.
+void reprise_add_to_mean(reprise_field mean, reprise_field field, const reprise_partition* tiles, double duration);
 /// Blocks, and reads `fields` from a Zarr store under any partition.
 void reprise_load_fields(const char* path, const reprise_named_field* fields, size_t field_count);
 /// The same for the index `record`, from 0, of the leading dimension of each array. The fields lack that dimension.

@@ -114,6 +114,22 @@ class Runtime {
   /// Writes the fields as a Zarr store, which is published as a whole like an output file. Does not block.
   void save_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                    const Attributes& attributes = {}, CallSite site = CallSite::get_current());
+  /// Adds a record with the fields to the time axis of a Zarr store, and resets the means among them. `time` must
+  /// increase from call to call. Does not block.
+  void append_fields(std::string_view path, const std::vector<NamedField>& named_fields, double time,
+                     const HistoryOptions& options = {}, CallSite site = CallSite::get_current());
+  /// A field of sums, whose mean since the previous record append_fields() writes. `T` is double or an array of those.
+  template <class T = double>
+  Field<T> create_mean(std::string_view name, const Partition& tiles, CallSite site = CallSite::get_current()) {
+    static_assert(scalar_type_of<T> == ScalarType::float64, "the sums of a mean have double precision");
+    return {create_dynamic_mean(name, tiles, sizeof(T) / sizeof(double), site)};
+  }
+  /// Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`.
+  template <class T, class Value>
+  void add_to_mean(Field<T> mean, Field<Value> field, const Partition& tiles, double duration,
+                   CallSite site = CallSite::get_current()) {
+    add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site);
+  }
   /// Blocks, reads the fields from a Zarr store under any partition, and returns the store's attributes.
   Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                          CallSite site = CallSite::get_current());
@@ -270,6 +286,8 @@ class Runtime {
   DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch,
                                CallSite site = CallSite::get_current());
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
+  Handle create_dynamic_mean(std::string_view name, const Partition& tiles, std::size_t component_count, CallSite site);
+  void add_to_dynamic_mean(Handle mean, Handle field, const Partition& tiles, double duration, CallSite site);
   ElementType get_element_type(Handle field, CallSite site);
   /// Throws Error unless exactly one live field has `name`.
   Handle find_field(std::string_view name, CallSite site);

@@ -24,6 +24,7 @@
 #include "files/output_hash.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/system_files.hpp"
+#include "history/history_store.hpp"
 #include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
@@ -93,6 +94,7 @@ class Collector {
     fs::current_path(base_directory);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
+    std::vector<OutputRecord> history_records;
     std::map<std::string, Path> first_paths;  // Of the links.
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
@@ -101,6 +103,10 @@ class Collector {
     for (OutputRecord& record : records) {
       if (is_released(record)) continue;
       insert_packs(packs_, record.packs);
+      if (!record.history_stamp.empty()) {
+        if (record.end_position == 0) history_records.push_back(std::move(record));
+        continue;
+      }
       std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
                         std::back_inserter(files));
       for (const OutputLink& link : record.links)
@@ -110,6 +116,8 @@ class Collector {
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
     restore_outputs(stores, files, first_paths);
+    std::ranges::sort(history_records, {}, &OutputRecord::position);
+    for (const OutputRecord& record : history_records) restore_history_record(record);
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
                byte_count_.load(), record_->id.task_count);
     fs::current_path(working_directory_);
@@ -400,6 +408,22 @@ class Collector {
       if (!std::ranges::binary_search(record.replaced_members, name))
         disk_.set_mode(name.empty() ? path : path / name, mode);
     }
+  }
+
+  /// Does nothing if the history has reached the time of `record`.
+  void restore_history_record(const OutputRecord& record) {
+    const history::RecordStamp stamp = history::decode_stamp(record.history_stamp);
+    const Path target = output::resolve_output_path(disk_, record.path, true);
+    history::HistoryStore store(disk_, target);
+    if (const auto times = store.read_time_range(); times && times->last >= stamp.time) return;
+    byte_count_ += record.size;
+    const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
+    output::call_with_staging_path(record.path, [&](const Path& staging_path) {
+      call_concurrently(output::count_pieces(record),
+                        [&](std::size_t index) { output::restore_piece(disk_, record, index, staging_path, reader); });
+      output::sync_all_members(disk_, staging_path);
+      store.append_record(staging_path, stamp);
+    });
   }
 
   void restore_output(const OutputRecord& record) {

@@ -78,6 +78,10 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     call_with_disk_check([&] { staging_area_.stage_directory_part(position, final_path, part); });
   }
 
+  void expect_history_record(std::uint64_t position) override {
+    if (publisher_) publisher_->get_histories().expect_record(position);
+  }
+
   void confirm_outputs(std::uint64_t position) override {
     throw_if_failed();
     std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
@@ -135,6 +139,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     start_flush();
     block_issuing_until([this] { return is_flushed_.load(); });
     if (!publisher_) return;
+    publisher_->truncate_histories(true);
     publisher_->deliver_final_outputs();
     throw_if_failed();
   }
@@ -185,6 +190,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
                                            PackWriter& writer) override {
     publisher_->sync_outputs();
     publisher_->release_removed_files();
+    publisher_->get_histories().mark_checkpoint(position);
     return publisher_->get_catalog().write_segments(position, store, replicator, writer);
   }
 

@@ -14,6 +14,7 @@
 
 #include "checkpoint/temporary_files.hpp"
 #include "files/server_link.hpp"
+#include "history/history_store.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
 
@@ -91,6 +92,10 @@ class LocalOutputService final : public OutputService {
     Output& output = outputs_.emplace(position, Output{directory / target.filename(), target, {}}).first->second;
     if (part != nullptr) {
       for (const DirectoryPart::File& file : part->files) output.member_names.push_back(file.name);
+      if (part->history_stamp) {
+        const std::uint64_t hash = output.history_stamp.value_or(history::RecordStamp{}).hash;
+        output.history_stamp = {part->history_stamp->time, hash + part->history_stamp->hash};
+      }
     }
     return output.staging_path;
   }
@@ -100,12 +105,26 @@ class LocalOutputService final : public OutputService {
     Path staging_path;
     Path target;
     std::vector<std::string> member_names;
+    std::optional<history::RecordStamp> history_stamp{};
   };
+
+  void append_record(const Output& output, history::RecordStamp stamp) {
+    history::HistoryStore store(disk_, output.target);
+    if (const auto previous = last_stamps_.find(output.target); previous != last_stamps_.end()) {
+      stamp.previous_time = previous->second.time;
+      stamp.protected_time = previous->second.protected_time;
+    } else if (const auto times = store.read_time_range()) {
+      stamp.protected_time = times->last;
+    }
+    store.append_record(output.staging_path, stamp);
+    last_stamps_[output.target] = stamp;
+  }
 
   void publish_output(const Output& output) {
     try {
       if (!output.member_names.empty()) sync_members(disk_, output.staging_path, output.member_names);
-      rename_output(disk_, output.staging_path, output.target);
+      output.history_stamp ? append_record(output, *output.history_stamp)
+                           : rename_output(disk_, output.staging_path, output.target);
       disk_.sync_directory(output.target.parent_path());
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot publish output file '{}': {}", output.target.string(), error.what()));
@@ -141,7 +160,8 @@ class LocalOutputService final : public OutputService {
   std::string process_token_;
   std::string name_prefix_ = create_name_prefix();
   std::set<Path> cleaned_directories_;
-  std::map<std::uint64_t, Output> outputs_;  ///< By position.
+  std::map<std::uint64_t, Output> outputs_;           ///< By position.
+  std::map<Path, history::RecordStamp> last_stamps_;  ///< Of each history.
 };
 
 }  // namespace
@@ -152,6 +172,12 @@ void publish_atomically(const std::string& final_path, bool is_directory,
   const DirectoryPart empty_part;
   write(service.add_output(0, final_path, is_directory ? &empty_part : nullptr));
   service.confirm_outputs(1);
+}
+
+void call_with_staging_path(const std::string& final_path, const std::function<void(const Path&)>& operation) {
+  LocalOutputService service(get_system_platform());
+  const DirectoryPart empty_part;
+  operation(service.add_output(0, final_path, &empty_part));
 }
 
 }  // namespace reprise::output

@@ -17,5 +17,8 @@ namespace output {
 void publish_atomically(const std::string& final_path, bool is_directory,
                         const std::function<void(const Path&)>& write);
 
+/// Calls `operation` with a staging path beside the directory `final_path`, and then removes what is left there.
+void call_with_staging_path(const std::string& final_path, const std::function<void(const Path&)>& operation);
+
 }  // namespace output
 }  // namespace reprise

@@ -116,6 +116,14 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
   return members.size();
 }
 
+std::vector<std::string> list_piece_members(const OutputRecord& record, std::size_t piece_index,
+                                            const BlockReader& read_blocks) {
+  std::vector<std::string> names;
+  for (MemberEntry& member : read_members(record.parts[piece_index], read_blocks))
+    names.push_back(std::move(member.name));
+  return names;
+}
+
 std::vector<OutputRecord> expand_links(const OutputRecord& record, const BlockReader& read_blocks) {
   if (record.links.empty()) return {};
   std::map<std::string, Blob> contents;

@@ -24,6 +24,9 @@ void set_recorded_time(const storage::OutputRecord& record, const Path& path);
 /// journal covers all of them. The sorted `omitted_members` are not written.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks, std::span<const std::string> omitted_members = {});
+/// Returns the names of the files of that piece of a directory.
+std::vector<std::string> list_piece_members(const storage::OutputRecord& record, std::size_t piece_index,
+                                            const BlockReader& read_blocks);
 /// Returns the record of a file for each of `record.links`.
 std::vector<storage::OutputRecord> expand_links(const storage::OutputRecord& record, const BlockReader& read_blocks);
 /// Whether `path` is readable and has the content of `record`. A directory may have further files, and may differ in

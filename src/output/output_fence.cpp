@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <system_error>
+
+#include "checkpoint/temporary_files.hpp"
+#include "output/output_files.hpp"
 
 namespace reprise::output {
 namespace {
@@ -18,6 +22,22 @@ void remove_older_directories(OutputContext& context, storage::ReplicatedStore& 
       return storage::Reply{remove_temporary_directory(context.disk, path), "another process writes to it"};
     });
   }
+}
+
+void retry_while_full(storage::ReplicatedStore& store, const std::string& path,
+                      const std::function<void()>& operation) {
+  store.retry_until_success(fmt::format("output file '{}'", path), [&] {
+    std::optional<std::system_error> failure;
+    try {
+      operation();
+      return storage::Reply{true, {}};
+    } catch (const std::system_error& error) {
+      failure = error;
+    }
+    if (storage::is_out_of_space(*failure)) return storage::Reply{false, failure->what()};
+    store.check_epoch();  // A fenced publisher must not fail the run.
+    throw_publication_error(path, *failure);
+  });
 }
 
 void OutputFence::exclude_older_epochs(storage::ReplicatedStore& store, const Path& directory) {

@@ -32,6 +32,9 @@ class OutputFence {
   std::deque<Path> markers_;  ///< The confirmed ones, oldest first.
 };
 
+/// Repeats `operation` on the output `path` while a disk is full, and reports its other failures as Error.
+void retry_while_full(storage::ReplicatedStore& store, const std::string& path, const std::function<void()>& operation);
+
 /// Removes the temporary directories of older epochs from `directory`, and makes `directory` itself durable.
 void remove_older_directories(OutputContext& context, storage::ReplicatedStore& store, const Path& directory);
 

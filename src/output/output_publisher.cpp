@@ -63,6 +63,7 @@ OutputPublisher::OutputPublisher(OutputContext& context)
       sync_monitor_(context.platform.create_monitor()),
       log_(context.platform, context.node_directory),
       monitor_(context.platform.create_monitor()),
+      histories_(context, catalog_, pool_, fence_, *rename_monitor_),
       pool_(context) {
   if (context.location != OutputLocation::local || !files::has_server()) return;
   files::report_output_service(true);
@@ -80,8 +81,10 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   insert_packs(packs, manifest.packs);
   auto segments = read_catalog(manifest, [&](const Blob& blob) { return store.read_blob(packs, blob); });
   std::vector<DeliveryMark> marks;
-  for (const auto& records : segments)
-    std::ranges::transform(records, std::back_inserter(marks), &OutputRecord::delivery);
+  for (const auto& records : segments) {
+    for (const OutputRecord& record : records)
+      record.history_stamp.empty() ? marks.push_back(record.delivery) : histories_.note_history(record);
+  }
   log_.resume_log(marks);
   const bool is_other_disk = std::ranges::any_of(marks, [this](const DeliveryMark& mark) {
     return mark.disk_token.empty() ? !log_.has_deliveries() : !log_.has_mark(mark);
@@ -96,6 +99,10 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
                             }) != 0;
     std::vector<VersionPointer> versions;
     for (OutputRecord& record : segments[index]) {
+      if (!record.history_stamp.empty()) {
+        versions.push_back(histories_.resume_entry(store, std::move(record)));
+        continue;
+      }
       const bool has_copies = !record.is_released && (record.packs.empty() || !store.is_released(record.packs.front()));
       if (has_copies && !log_.has_mark(record.delivery)) record.delivery = {};
       const Path target = context_.disk.resolve_path(record.path);
@@ -107,11 +114,13 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
     if (index < manifest.output_segments.size() && !is_reduced)
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
+  histories_.check_branch();
   apply_program_changes(true);
   restore_outdated_outputs(copied_versions);
   if (is_other_disk && has_later_checkpoint(context_.options.resume_record.value())) files::report_forgotten_outputs();
   for (auto& [version, record] : released_versions) resume_released_version(version, std::move(record));
   verify_versions(copied_versions);
+  histories_.verify_stores(store);
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
@@ -139,7 +148,9 @@ void OutputPublisher::verify_versions(std::span<const VersionPointer> versions) 
 
 void OutputPublisher::apply_program_changes(bool is_first_call) {
   const std::scoped_lock lock(*change_monitor_);
-  for (OutputRecord& record : catalog_.apply_changes(files::take_output_changes(is_first_call)))
+  const std::vector<files::OutputChange> changes = files::take_output_changes(is_first_call);
+  histories_.apply_changes(changes);
+  for (OutputRecord& record : catalog_.apply_changes(changes))
     pool_.submit_job([this, record = std::move(record)](ReplicatedStore& store) { restore_links(store, record); });
 }
 
@@ -321,6 +332,7 @@ void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try
 }
 
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
+  if (!report.record.history_stamp.empty()) return histories_.add_record(store, std::move(report));
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
   if (report.is_replicated) inherit_mode(target, report.record);
   if (report.is_replicated && report.record.modification_time == 0)
@@ -520,12 +532,19 @@ bool OutputPublisher::is_published(std::uint64_t task_count) {
   is_used_by_program_ = is_awaited_ = true;
   if (!has_catalog_ || added_task_count_ < task_count) return false;
   pool_.finish_jobs();
+  truncate_histories(false);
   remove_markers(0);  // The program may be about to remove their directories.
   return true;
 }
 
+void OutputPublisher::truncate_histories(bool is_final) try {
+  if (histories_.submit_truncation(is_final)) pool_.finish_jobs();
+} catch (const Cancelled&) {  // The service has failed, which the caller reports.
+}
+
 void OutputPublisher::flush_outputs() {
   pool_.finish_jobs();
+  truncate_histories(false);
   remove_markers(0);
   sync_outputs();
 }
@@ -537,22 +556,6 @@ void OutputPublisher::remove_markers(std::size_t kept_count) {
 
 Path OutputPublisher::get_staging_path(const VersionPointer& version) const {
   return context_.directories.get_staging_path(version->target, version->position);
-}
-
-void OutputPublisher::retry_while_full(ReplicatedStore& store, const std::string& path,
-                                       const std::function<void()>& operation) {
-  store.retry_until_success(fmt::format("output file '{}'", path), [&] {
-    std::optional<std::system_error> failure;
-    try {
-      operation();
-      return Reply{true, {}};
-    } catch (const std::system_error& error) {
-      failure = error;
-    }
-    if (is_out_of_space(*failure)) return Reply{false, failure->what()};
-    store.check_epoch();  // A fenced publisher must not fail the run.
-    throw_publication_error(path, *failure);
-  });
 }
 
 }  // namespace reprise::output

@@ -8,6 +8,7 @@
 #include "checkpoint/progress_meter.hpp"
 #include "output/delivery_log.hpp"
 #include "output/delivery_pool.hpp"
+#include "output/history_publisher.hpp"
 #include "output/output_catalog.hpp"
 #include "output/output_fence.hpp"
 #include "output/superseded_packs.hpp"
@@ -38,6 +39,9 @@ class OutputPublisher {
   void deliver_final_outputs();
   Duration take_delivery_cpu_time() { return pool_.take_cpu_time(); }
   OutputCatalog& get_catalog() { return catalog_; }
+  HistoryPublisher& get_histories() { return histories_; }
+  /// Blocks until no history shows a record of an earlier epoch that this one has not repeated.
+  void truncate_histories(bool is_final);
   /// Must be called before the destructor.
   void cancel();
 
@@ -90,9 +94,6 @@ class OutputPublisher {
   void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count,
                       std::optional<std::uint64_t> hash = std::nullopt);
   void add_unsynced_version(const VersionPointer& version, bool should_keep_copies);
-  /// Repeats `operation` while a disk is full, and reports its other failures as Error.
-  void retry_while_full(storage::ReplicatedStore& store, const std::string& path,
-                        const std::function<void()>& operation);
   [[nodiscard]] Path get_staging_path(const VersionPointer& version) const;
   void remove_markers(std::size_t kept_count);
 
@@ -125,6 +126,7 @@ class OutputPublisher {
   std::set<Path> unsynced_directories_;
   std::vector<std::pair<VersionPointer, bool>> unsynced_versions_;  ///< With whether their copies are kept.
 
+  HistoryPublisher histories_;  ///< Its jobs end with pool_.
   DeliveryPool pool_;
   std::optional<storage::JobQueue> request_thread_;
 };

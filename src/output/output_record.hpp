@@ -58,6 +58,8 @@ struct OutputRecord {
   /// It has no content: a successful invocation has released the copies, so only the disk of `delivery` has the file.
   bool is_released = false;
   std::uint64_t modification_time = 0;  ///< In nanoseconds: that of its launch, or the one that its task has set, or 0.
+  /// Set for a record of the history at `path`, and with `is_released` for a mark. See HistoryPublisher.
+  std::string history_stamp{};
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -66,7 +68,7 @@ struct OutputRecord {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
                     self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit,
-                    self.is_released, self.modification_time);
+                    self.is_released, self.modification_time, self.history_stamp);
   }
 };
 
@@ -77,7 +79,7 @@ struct OutputReport {
   bool is_replicated = false;  ///< `record` has its content.
   std::uint64_t written_point_count = 0;
   std::uint64_t member_count = 0;
-  std::uint64_t hash = 0;  ///< With `is_staged`: its share of files::hash_output().
+  std::uint64_t hash = 0;  ///< With `is_staged`: its share of files::hash_output(). For a history: of the stamp's hash.
   static auto get_fields(auto& self) {
     return std::tie(self.record, self.is_staged, self.is_replicated, self.written_point_count, self.member_count,
                     self.hash);

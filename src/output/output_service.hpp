@@ -4,10 +4,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "history/record_stamp.hpp"
 #include "platform/clock.hpp"
 
 namespace reprise {
@@ -27,6 +29,8 @@ struct DirectoryPart {
   std::uint64_t point_count = 1;  ///< Of the launch.
   std::vector<File> files;
   std::shared_ptr<const void> owner{};  ///< Of the bytes that are not in a field.
+  /// Set if the launch appends a record to a history instead of replacing the directory. The hash is that of `files`.
+  std::optional<history::RecordStamp> history_stamp{};
 };
 
 /// Publishes the files that tasks declare. Failures are thrown as reprise::Error.
@@ -48,6 +52,8 @@ class OutputService {
 
   // Every node makes these calls, from its issuing thread.
 
+  /// The launch at `position` appends a record to a history. The call follows it, and precedes the next such launch.
+  virtual void expect_history_record(std::uint64_t /*position*/) {}
   /// Called with ascending values, once all tasks before `position` have finished everywhere and the digests agree.
   /// Their files may now be published. Of two files with one path, the later position wins.
   virtual void confirm_outputs(std::uint64_t position) = 0;

@@ -100,15 +100,19 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
   OutputReport report{{output.final_path, output.position, output.size, output.mode, output.point_count}};
   report.record.is_mode_explicit = output.is_mode_explicit;
   report.is_staged = output.location == Location::shared_target;
-  report.is_replicated = !report.is_staged || context_.location == OutputLocation::local;
+  report.is_replicated = !report.is_staged || output.is_kept_local(context_.location);
   report.written_point_count = output.written_point_count;
   report.member_count = output.member_names.size();
+  if (output.history_stamp) {
+    report.record.history_stamp = history::encode_stamp(*output.history_stamp);
+    report.hash = output.history_stamp->hash;
+  }
   if (report.is_replicated) replicate_output(writer, output, report.record);
   if (report.is_replicated && !report.record.is_directory())
     report.record.modification_time = files::find_output_time(output.staging_path, output.position);
   if (output.location == Location::local_target) set_recorded_time(report.record, output.staging_path);
   if (output.location == Location::node_directory) return report;
-  if (report.is_staged && files::has_server()) {
+  if (report.is_staged && files::has_server() && !output.history_stamp) {
     report.hash = report.record.is_directory() ? files::hash_members(output.staging_path, output.member_names)
                                                : files::hash_output(output.staging_path);
   }

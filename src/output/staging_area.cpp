@@ -74,7 +74,7 @@ bool StagingArea::try_stage_in_node_directory(StagedOutput& output, std::uint64_
 void StagingArea::select_location(StagedOutput& output, std::uint64_t required_bytes, std::uint64_t preferred_bytes) {
   StorageObserver& observer = *context_.options.observer;
   // Nothing delivers a local output from the node's directory. A file leaves it once its size is known.
-  const bool needs_target = context_.location == OutputLocation::local && output.point_count != 0;
+  const bool needs_target = output.is_kept_local(context_.location) && output.point_count != 0;
   const auto try_stage = [&](std::uint64_t size) {
     if (needs_target) return try_stage_beside_target(output, size);
     return try_stage_beside_target(output, size + storage::reserved_disk_bytes) ||
@@ -137,7 +137,7 @@ bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t mi
   if (context_.location == OutputLocation::coordinator) return false;
   const Path target = resolve_output_path(context_.disk, output.final_path, output.point_count != 0);
   const bool is_shared = context_.is_shared(output.final_path, target);
-  if (!is_shared && context_.location != OutputLocation::local) return false;
+  if (!is_shared && !output.is_kept_local(context_.location)) return false;
   Path directory = target.parent_path();
   while (!context_.disk.exists(directory)) directory = directory.parent_path();
   if (context_.disk.get_free_bytes(directory) < min_free_bytes) return false;
@@ -235,6 +235,7 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
   StorageObserver& observer = *context_.options.observer;
   for (bool has_waited = false;; has_waited = true) {
     output = {position, final_path, part.point_count};
+    if (part.history_stamp) output.history_stamp = {part.history_stamp->time};
     select_location(output, size, size);
     std::optional<std::system_error> failure;
     try {
@@ -256,6 +257,7 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
   const std::scoped_lock lock(*monitor_);
   StagedOutput& merged = outputs_.try_emplace({position, output.staging_path}, output).first->second;
   merged.size += size;
+  if (merged.history_stamp && part.history_stamp) merged.history_stamp->hash += part.history_stamp->hash;
   ++merged.written_point_count;
   for (const DirectoryPart::File& file : part.files) merged.member_names.push_back(file.name);
 }

@@ -27,7 +27,13 @@ struct StagedOutput {
   std::uint32_t mode = 0;
   std::uint64_t written_point_count = 0;
   std::vector<std::string> member_names{};
-  bool is_mode_explicit = false;  ///< As in OutputRecord.
+  bool is_mode_explicit = false;                        ///< As in OutputRecord.
+  std::optional<history::RecordStamp> history_stamp{};  ///< As in DirectoryPart.
+
+  /// A history is one store, so it goes to the coordinator unless the nodes share it.
+  [[nodiscard]] bool is_kept_local(OutputLocation run_location) const {
+    return run_location == OutputLocation::local && !history_stamp;
+  }
 };
 
 /// The files that a node's tasks are writing or have written, and that are not confirmed yet. Thread-safe.

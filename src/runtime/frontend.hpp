@@ -13,6 +13,8 @@
 
 namespace reprise::detail {
 
+class StagedConstants;
+
 /// The state behind a Runtime. It guards the backend: after a failure or finish(), every call is refused.
 class Frontend : public Stream {
  public:
@@ -52,7 +54,8 @@ class Frontend : public Stream {
                               CallSite site);
   Backend& get_backend() { return *backend_; }
 
-  bool has_loaded_store = false;  ///< Since the last save_fields.
+  bool has_loaded_store = false;                      ///< Since the last save_fields.
+  std::shared_ptr<StagedConstants> staged_constants;  ///< Of append_fields. Null before its first call.
   /// Like IssueState::next_position. This node's tasks before it have finished.
   static inline std::atomic<std::uint64_t> finished_position = 0;
   static inline std::atomic<bool> is_in_backend = false;       ///< The issuing thread is in call_backend().

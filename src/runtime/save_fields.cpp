@@ -39,7 +39,7 @@ void list_files(const TaskContext& context, std::string_view encoded_arguments) 
     const std::string_view bytes(static_cast<const char*>(context.views[index].data),
                                  context.views[index].size * context.access_types[index].element.size);
     if (bytes.empty()) continue;
-    const std::size_t chunk = (context.point * array.get_chunk_count() + part.point_count - 1) / part.point_count;
+    const std::size_t chunk = find_point_chunk(array, context.point, part.point_count);
     part.files.push_back({array.get_chunk_name(chunk), bytes, array.get_chunk_bytes() - bytes.size()});
   }
 }
@@ -64,24 +64,6 @@ std::string encode_untyped_arguments(const detail::Frontend& frontend, const std
   }
   arguments.metadata = zarr::format_metadata(store);
   return storage::encode(arguments);
-}
-
-/// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
-SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const NamedField& field,
-                             const zarr::Array& array, std::size_t point_count, CallSite site) {
-  std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
-  std::vector<Subset> members(point_count, subsets.front());
-  const ElementOrder order(field);
-  const std::size_t chunk_count = array.get_chunk_count();
-  const std::size_t length = array.get_chunk_length();
-  for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
-    const ElementRange elements{chunk * length, std::min((chunk + 1) * length, array.get_element_count())};
-    subsets.push_back(register_subset(frontend, order.find_field_elements({&elements, 1})));
-    members[chunk * point_count / chunk_count] = subsets.back();
-  }
-  const SubsetList list = runtime.create_subset_list(members, site);
-  for (const Subset subset : subsets) runtime.destroy(subset, site);
-  return list;
 }
 
 }  // namespace
@@ -124,19 +106,8 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     frontend_->call_backend([](Backend& backend) { backend.wait_for_checkpoint(); });
   }
 
-  std::vector<SubsetList> lists;
-  std::vector<DynamicAccess> accesses;
-  for (std::size_t index = 0; index < fields.size(); ++index) {
-    const auto get_layout = [&](std::size_t array_index) {
-      const zarr::Array& array = store.arrays[array_index];
-      return std::pair(array.get_element_count(), array.get_chunk_length());
-    };
-    if (index == 0 || get_layout(index) != get_layout(index - 1) || fields[index].order != fields[index - 1].order) {
-      lists.push_back(
-          create_chunk_list(*this, *frontend_, fields[index], store.arrays[index], arguments.point_count, site));
-    }
-    accesses.push_back({fields[index].field, lists.back().handle, Privilege::read});
-  }
+  const auto [accesses, lists] =
+      create_chunk_accesses(*this, *frontend_, fields, store.arrays, arguments.point_count, site);
   std::string encoded_arguments = storage::encode(arguments);
   // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out.
   std::shared_ptr<const std::string> closure;

@@ -4,6 +4,27 @@
 #include <fmt/ranges.h>
 
 namespace reprise {
+namespace {
+
+/// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
+SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const NamedField& field,
+                             const zarr::Array& array, std::size_t point_count, CallSite site) {
+  std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
+  std::vector<Subset> members(point_count, subsets.front());
+  const ElementOrder order(field);
+  const std::size_t chunk_count = array.get_chunk_count();
+  const std::size_t length = array.get_chunk_length();
+  for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
+    const ElementRange elements{chunk * length, std::min((chunk + 1) * length, array.get_element_count())};
+    subsets.push_back(register_subset(frontend, order.find_field_elements({&elements, 1})));
+    members[chunk * point_count / chunk_count] = subsets.back();
+  }
+  const SubsetList list = runtime.create_subset_list(members, site);
+  for (const Subset subset : subsets) runtime.destroy(subset, site);
+  return list;
+}
+
+}  // namespace
 
 void call_with_store_errors(std::string_view call, CallSite site, std::string_view path,
                             const std::function<void()>& body) {
@@ -74,6 +95,20 @@ zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField 
   zarr::Array array = describe_field(frontend, field);
   erase_element_description(array);
   return array;
+}
+
+ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
+                                    std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site) {
+  const auto get_layout = [&](std::size_t index) {
+    return std::pair(arrays[index].get_element_count(), arrays[index].get_chunk_length());
+  };
+  ChunkAccesses chunks;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (index == 0 || get_layout(index) != get_layout(index - 1) || fields[index].order != fields[index - 1].order)
+      chunks.lists.push_back(create_chunk_list(runtime, frontend, fields[index], arrays[index], point_count, site));
+    chunks.accesses.push_back({fields[index].field, chunks.lists.back().handle, Privilege::read});
+  }
+  return chunks;
 }
 
 ElementOrder::ElementOrder(const NamedField& field) : ranges_(field.order) {

@@ -1,4 +1,5 @@
-// What save_fields and load_fields have in common: the arrays of fields, and the subsets of their pieces.
+// What save_fields, append_fields and load_fields have in common: the arrays of fields, and the subsets of their
+// pieces.
 #pragma once
 
 #include <span>
@@ -24,6 +25,21 @@ void erase_element_description(zarr::Array& array);
 
 /// As describe_field(), but with bytes for a type that cannot be reduced, as C, Fortran and Reprise 0.3 save it.
 zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField field);
+
+/// The accesses of an index launch whose points each read at most one chunk of each array.
+struct ChunkAccesses {
+  std::vector<DynamicAccess> accesses;
+  std::vector<SubsetList> lists;  ///< The caller destroys them.
+};
+
+/// No array may have more than `point_count` chunks.
+ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
+                                    std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site);
+
+/// The chunk of `array` that `point` of such a launch reads, if it reads one.
+inline std::size_t find_point_chunk(const zarr::Array& array, std::size_t point, std::size_t point_count) {
+  return zarr::divide_rounding_up(point * array.get_chunk_count(), point_count);
+}
 
 /// Maps the elements of an array to those of its field, which must outlive this.
 class ElementOrder {

@@ -9,13 +9,16 @@
 #include <utility>
 
 #include "encoding/scalars.hpp"
+#include "history/history_store.hpp"
 #include "reprise/error.hpp"
+#include "zarr/chunk_writer.hpp"
 #include "zarr/store_files.hpp"
 #include "zarr/zarr_format.hpp"
 
 namespace reprise::zarr {
 namespace {
 
+using history::format_document;
 using nlohmann::json;
 
 constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
@@ -121,7 +124,10 @@ Attributes parse_attributes(const json& object) {
   return attributes;
 }
 
-std::string format_document(const json& document) { return document.dump(2, ' ', true) + '\n'; }
+/// See compress_chunk().
+json describe_written_compressor() {
+  return {{"id", written_compressor}, {"cname", "lz4"}, {"clevel", 5}, {"shuffle", 1}, {"blocksize", 0}};
+}
 
 /// xarray masks the values that equal the fill_value, so there is none unless the program asks for that.
 json format_fill_value(const Array& array) {
@@ -235,14 +241,16 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
 const char* identify_writer(const MetadataFiles& files, const std::string& name) {
   const std::string& text = files.at(name + "/.zarray");
   const json metadata = parse_object(files, name + "/.zarray");
+  const bool has_own_layout =
+      text == format_document(metadata) && files.at(".zgroup") == format_document({{"zarr_format", 2}});
+  if (has_own_layout && metadata.at("compressor") == describe_written_compressor()) return own_writer;
   std::vector<std::size_t> lengths;
   const std::size_t min_scalar_count =
       std::min(parse_lengths(metadata.at("shape"), lengths), min_own_chunk_scalar_count);
   if (!metadata.at("compressor").is_null() || metadata.at("order") != "C" || metadata.contains("dimension_separator") ||
       parse_lengths(metadata.at("chunks"), lengths) < min_scalar_count)
     return other_writer;
-  if (text == format_document(metadata) && files.at(".zgroup") == format_document({{"zarr_format", 2}}))
-    return own_writer;
+  if (has_own_layout) return own_writer;
   const json attributes = parse_object(files, name + "/.zattrs");
   const bool is_other = !attributes.contains(dimensions_attribute) || attributes.contains(fill_value_attribute) ||
                         parse_object(files, ".zattrs").contains("_NCProperties") || text == metadata.dump(4, ' ', true);
@@ -307,7 +315,12 @@ std::optional<std::string> find_missing_marker(const Array& array) {
 MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
   name_dimensions(store.arrays);
   json documents{{".zgroup", {{"zarr_format", 2}}}, {".zattrs", format_attributes(store.attributes)}};
-  for (const Array& array : store.arrays) {
+  for (Array& array : store.arrays) {
+    if (array.record) {
+      array.shape.insert(array.shape.begin(), 1);
+      array.chunk_shape.insert(array.chunk_shape.begin(), array.record->records_per_chunk);
+      array.dimensions.insert(array.dimensions.begin(), array.record->dimension);
+    }
     const std::string& name = array.name;
     if (name.empty() || name.size() > max_name_length || name.starts_with('.') ||
         name.find_first_of(std::string_view("/\\\0", 3)) != std::string::npos) {
@@ -322,6 +335,7 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
     documents[name + "/.zarray"] = {
         {"zarr_format", 2}, {"shape", array.shape},  {"chunks", array.chunk_shape}, {"dtype", array.data_type},
         {"order", "C"},     {"compressor", nullptr}, {"filters", nullptr},          {"fill_value", fill_value}};
+    if (!array.compressor.empty()) documents[name + "/.zarray"]["compressor"] = describe_written_compressor();
     attributes.erase(fill_value_attribute);
     documents[name + "/.zattrs"] = attributes;
   }

@@ -116,6 +116,13 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
   return array;
 }
 
+void choose_chunk_bytes(Array& array, std::size_t byte_count) {
+  const bool has_components = array.component_count != 1;
+  array.chunk_shape = choose_chunk_shape({array.shape.begin(), array.shape.end() - (has_components ? 1 : 0)},
+                                         byte_count / (array.component_count * array.get_scalar_size()));
+  if (has_components) array.chunk_shape.push_back(array.component_count);
+}
+
 void check_store_extension(std::string_view path) {
   const std::string extension = Path(path).extension();
   for (const char* netcdf_extension : {".nc", ".nc3", ".nc4", ".cdf", ".ncdf", ".netcdf"}) {

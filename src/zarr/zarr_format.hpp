@@ -83,11 +83,14 @@ using MetadataFiles = std::map<std::string, std::string>;
 /// The array for elements of `type` in `element_shape`. Its chunks are consecutive ranges of elements,
 /// and depend on nothing else, so that stores are equal under any partition.
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape);
+/// Gives an `array` of describe_array() chunks of about `byte_count` bytes.
+void choose_chunk_bytes(Array& array, std::size_t byte_count);
 /// Returns the index `record` of the leading dimension of `array`. Throws if it has no such dimension or index.
 Array select_record(Array array, std::int64_t record);
 /// Returns the bytes that mark a missing value in an `array` of describe_array(): its _FillValue, or else NaN if its
 /// type has one.
 std::optional<std::string> find_missing_marker(const Array& array);
+/// An array with a `record` is described as the only record of its stored array.
 MetadataFiles format_metadata(Store store, bool should_convert_fill_values = true);
 /// Returns the files that parse_metadata() needs. With `record`, the result serves only to read that record.
 MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record = std::nullopt);

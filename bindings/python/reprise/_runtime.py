@@ -31,6 +31,7 @@ Attributes = Mapping[str, str | int | float]
 STENCILS = ("box", "star", "local")
 REDUCTIONS = ("sum", "min", "max")
 INDEX_DTYPE = np.dtype(np.uintp)
+DEFAULT_TIME_UNITS = "seconds since 1970-01-01"
 
 
 class StoredField(NamedTuple):
@@ -217,6 +218,22 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         is_before_upgrade = self._is_replaying_call_before_upgrade()
         self._save_fields(os.fsencode(path), convert_fields(fields, is_before_upgrade),
                           convert_attributes(attributes, is_before_upgrade))
+
+    def append_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField], time: float, *,
+                      time_units: str = DEFAULT_TIME_UNITS, calendar: str = "standard",
+                      is_single_precision: bool = False, constants: Mapping[str, Field | StoredField] | None = None,
+                      attributes: Attributes | None = None) -> None:
+        """Adds a record to the time axis of a Zarr store, and resets the means among `fields`. Does not block.
+
+        `constants` are arrays without a time dimension, such as a mesh.
+        """
+        self._append_fields(os.fsencode(path), convert_fields(fields), time, time_units, calendar, is_single_precision,
+                            convert_fields(constants or {}), convert_attributes(attributes))
+
+    def create_mean(self, name: str, tiles: Partition, component_count: int = 1) -> Field:
+        """A field of sums in double precision, whose mean over time append_fields writes. See add_to_mean."""
+        dtype: DTypeLike = float if component_count == 1 else f"({operator.index(component_count)},)f8"
+        return self._create_mean(name, tiles, np.dtype(dtype))
 
     def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
                     record: SupportsIndex | None = None) -> Attributes:

@@ -1,0 +1,136 @@
+#include "encoding/cf_time.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+#include <regex>
+#include <tuple>
+
+#include "reprise/error.hpp"
+
+namespace reprise::cf {
+namespace {
+
+constexpr double seconds_per_day = 86400;
+
+struct Date {
+  std::int64_t year = 1;
+  int month = 1;
+  int day = 1;
+};
+
+std::string convert_to_lowercase(std::string_view text) {
+  std::string result(text);
+  for (char& character : result)
+    character = character >= 'A' && character <= 'Z' ? static_cast<char>(character + 32) : character;
+  return result;
+}
+
+std::int64_t divide_rounding_down(std::int64_t dividend, std::int64_t divisor) {
+  return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
+}
+
+/// Numbers the days consecutively, and alike in the calendars that have the same days. `date.month` may be 13.
+std::int64_t count_days(Date date, Calendar calendar) {
+  if (calendar == Calendar::days_360) return (date.year * 12 + date.month - 1) * 30 + date.day;
+  if (calendar == Calendar::standard) {
+    const bool is_gregorian = std::tuple(date.year, date.month, date.day) >= std::tuple(1582, 10, 15);
+    calendar = is_gregorian ? Calendar::proleptic_gregorian : Calendar::julian;
+  }
+  // A year that starts in March ends with its leap day.
+  const std::int64_t year = date.year - (date.month <= 2 ? 1 : 0);
+  const std::int64_t day = year * 365 + (153 * ((date.month + 9) % 12) + 2) / 5 + date.day;
+  if (calendar == Calendar::no_leap) return day;
+  if (calendar == Calendar::all_leap) return day + year;
+  const std::int64_t julian_day = day + divide_rounding_down(year, 4);
+  if (calendar == Calendar::julian) return julian_day;
+  return julian_day - divide_rounding_down(year, 100) + divide_rounding_down(year, 400) + 2;
+}
+
+Date find_date(std::int64_t day, Calendar calendar) {
+  if (calendar == Calendar::standard)
+    calendar = day >= count_days({1582, 10, 15}, calendar) ? Calendar::proleptic_gregorian : Calendar::julian;
+  Date date{divide_rounding_down(day, day < 0 ? 360 : 366) - 1};
+  while (count_days({date.year + 1}, calendar) <= day) ++date.year;
+  while (date.month < 12 && count_days({date.year, date.month + 1}, calendar) <= day) ++date.month;
+  date.day += static_cast<int>(day - count_days(date, calendar));
+  return date;
+}
+
+double parse_unit(const std::string& name, std::string_view units) {
+  static const std::map<std::string, double> lengths{
+      {"nanosecond", 1e-9}, {"microsecond", 1e-6}, {"millisecond", 1e-3}, {"second", 1}, {"sec", 1},     {"minute", 60},
+      {"min", 60},          {"hour", 3600},        {"hr", 3600},          {"h", 3600},   {"day", 86400}, {"d", 86400}};
+  if (name == "s") return 1;
+  const auto length = lengths.find(name.ends_with('s') ? name.substr(0, name.size() - 1) : name);
+  if (length != lengths.end()) return length->second;
+  throw Error(fmt::format(R"(the time units "{}" count "{}", expected days, hours, minutes, seconds or a part of one)",
+                          units, name));
+}
+
+}  // namespace
+
+Calendar parse_calendar(std::string_view name) {
+  using enum Calendar;
+  static const std::map<std::string, Calendar> calendars{
+      {"standard", standard}, {"gregorian", standard}, {"proleptic_gregorian", proleptic_gregorian},
+      {"julian", julian},     {"noleap", no_leap},     {"365_day", no_leap},
+      {"all_leap", all_leap}, {"366_day", all_leap},   {"360_day", days_360}};
+  const auto calendar = calendars.find(convert_to_lowercase(name));
+  if (calendar != calendars.end()) return calendar->second;
+  throw Error(fmt::format(
+      R"(the calendar "{}" is unknown, expected standard, proleptic_gregorian, julian, noleap, all_leap or 360_day)",
+      name));
+}
+
+bool have_same_days(Calendar left, Calendar right) {
+  return left == right || std::max(left, right) <= Calendar::julian;
+}
+
+TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(calendar) {
+  static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,4})-(\d\d?)-(\d\d?))"
+                                  R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d{0,15}))?)?)?)?)"
+                                  R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
+  const std::string text = convert_to_lowercase(units);
+  std::smatch match;
+  if (text.size() > 100 || !std::regex_match(text, match, pattern))
+    throw Error(fmt::format(R"(the time units "{}" are not of the form "seconds since 2024-03-01 06:00:00")", units));
+  const auto get_number = [&](std::size_t group) {
+    return match.length(group) == 0 ? 0 : std::stoll(match.str(group));
+  };
+  unit_seconds_ = parse_unit(match.str(1), units);
+  const Date date{get_number(2), static_cast<int>(get_number(3)), static_cast<int>(get_number(4))};
+  reference_day_ = count_days(date, calendar);
+  const Date found_date = find_date(reference_day_, calendar);
+  if (found_date.month != date.month || found_date.day != date.day || get_number(5) > 23 || get_number(6) > 59 ||
+      get_number(7) > 59)
+    throw Error(fmt::format(R"(the time units "{}" have a date or a time that their calendar lacks)", units));
+  const std::int64_t zone_minutes = (match.str(9) == "-" ? -1 : 1) * (60 * get_number(10) + get_number(11));
+  reference_seconds_ = static_cast<double>(3600 * get_number(5) + 60 * (get_number(6) - zone_minutes) + get_number(7)) +
+                       static_cast<double>(get_number(8)) / std::pow(10.0, static_cast<double>(match.length(8)));
+}
+
+double TimeUnits::convert_time(double time, const TimeUnits& other) const {
+  const double offset = static_cast<double>(other.reference_day_ - reference_day_) * seconds_per_day +
+                        (other.reference_seconds_ - reference_seconds_);
+  // The reciprocal of a part of a second is an integer, so a division by it is exact where a product would be rounded.
+  const double seconds =
+      other.unit_seconds_ < 1 ? time / std::round(1 / other.unit_seconds_) : time * other.unit_seconds_;
+  return (seconds + offset) / unit_seconds_;
+}
+
+std::string TimeUnits::format_date(double time) const {
+  const double seconds = std::round(time * unit_seconds_ + reference_seconds_);
+  if (!(std::fabs(seconds) < 1e13)) return "no date";
+  const auto whole_seconds = static_cast<std::int64_t>(seconds);
+  const std::int64_t day = divide_rounding_down(whole_seconds, 86400);
+  const std::int64_t rest = whole_seconds - day * 86400;
+  const Date date = find_date(reference_day_ + day, calendar_);
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}", date.year, date.month, date.day, rest / 3600,
+                     rest / 60 % 60, rest % 60);
+}
+
+}  // namespace reprise::cf

@@ -1,0 +1,33 @@
+// Times of the CF conventions: a number, units such as "hours since 1900-01-01", and a calendar. UDUNITS has only the
+// standard calendar. Failures are thrown as reprise::Error.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace reprise::cf {
+
+enum class Calendar : std::uint8_t { standard, proleptic_gregorian, julian, no_leap, all_leap, days_360 };
+
+Calendar parse_calendar(std::string_view name);
+/// Whether both calendars count the same days, although they may give them different dates.
+bool have_same_days(Calendar left, Calendar right);
+
+class TimeUnits {
+ public:
+  TimeUnits(std::string_view units, Calendar calendar);
+
+  /// Returns the `time` of `other` in these units. The calendars must have the same days.
+  [[nodiscard]] double convert_time(double time, const TimeUnits& other) const;
+  /// Returns the date of `time`, as "2024-03-01T06:00:00".
+  [[nodiscard]] std::string format_date(double time) const;
+
+ private:
+  Calendar calendar_;
+  double unit_seconds_ = 1;
+  std::int64_t reference_day_ = 0;
+  double reference_seconds_ = 0;  ///< Since the start of that day in UTC.
+};
+
+}  // namespace reprise::cf

@@ -1,0 +1,235 @@
+// A record is a single index launch, which has no record index: node 0 finds that from the time. So the stream depends
+// on no state that a jump of the loop would lose. Each point stages at most one chunk of each array, and
+// point 0 also the metadata and the time. See journal/history-design.md.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <deque>
+#include <mutex>
+
+#include "checkpoint/format.hpp"
+#include "encoding/cf_time.hpp"
+#include "history/history_store.hpp"
+#include "runtime/store_layout.hpp"
+#include "runtime/time_means.hpp"
+#include "zarr/chunk_writer.hpp"
+
+namespace reprise {
+namespace storage {
+
+struct AppendedArray : zarr::Array {
+  bool is_constant = false;
+  bool is_narrowed = false;  ///< From double to single precision.
+  bool is_mean = false;
+  std::string missing_marker{};  ///< The _FillValue of a mean, in double precision.
+  static auto get_fields(auto& self) {
+    return std::tie(self.name, self.data_type, self.shape, self.chunk_shape, self.is_constant, self.is_narrowed,
+                    self.is_mean, self.missing_marker);
+  }
+};
+
+struct AppendArguments {
+  std::uint64_t point_count = 1;
+  std::uint64_t time_bits = 0;
+  std::vector<AppendedArray> arrays;
+  std::string metadata;
+  static auto get_fields(auto& self) { return std::tie(self.point_count, self.time_bits, self.arrays, self.metadata); }
+};
+
+}  // namespace storage
+
+/// The first record of each process has the constant arrays, so that a new store gets them after any restart.
+class detail::StagedConstants {
+ public:
+  /// Returns false if this process has staged `chunk_name` with an earlier record of the history at `path`.
+  bool try_add_chunk(const std::string& path, const std::string& chunk_name, double time) {
+    const std::scoped_lock lock(mutex_);
+    double& first_time = first_times_.try_emplace({path, chunk_name}, time).first->second;
+    first_time = std::min(first_time, time);
+    return first_time == time;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::string, std::string>, double> first_times_;
+};
+
+namespace {
+
+constexpr std::size_t record_chunk_bytes = std::size_t{4} << 20;
+/// xarray reads the whole time coordinate when it opens a store.
+constexpr std::size_t times_per_chunk = 4096;
+constexpr const char* bounds_name = "time_bounds";
+
+template <class T>
+std::span<const T> get_values(const TaskContext& context, std::size_t index) {
+  return {static_cast<const T*>(context.views[index].data),
+          context.views[index].size * context.access_types[index].element.size / sizeof(T)};
+}
+
+/// The views after those of the arrays are the durations of the means.
+double read_common_duration(const TaskContext& context, std::size_t array_count) {
+  const double duration = get_values<double>(context, array_count).front();
+  for (std::size_t index = array_count; index < context.views.size(); ++index) {
+    const double other_duration = get_values<double>(context, index).front();
+    if (other_duration != duration) {
+      throw Error(fmt::format("the means of one record must cover the same duration, but have {} and {}", duration,
+                              other_duration));
+    }
+  }
+  return duration;
+}
+
+/// Returns the uncompressed chunk of the array `index`.
+std::string convert_chunk(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t index) {
+  const storage::AppendedArray& array = arguments.arrays[index];
+  std::string bytes(array.get_chunk_bytes(), '\0');
+  if (!array.is_mean && !array.is_narrowed) {
+    std::ranges::copy(get_values<char>(context, index), bytes.begin());
+    return bytes;
+  }
+  const double duration = array.is_mean ? read_common_duration(context, arguments.arrays.size()) : 1;
+  const double marker =
+      array.missing_marker.empty() ? std::nan("") : detail::load_value<double>(array.missing_marker.data());
+  char* destination = bytes.data();
+  for (const double sum : get_values<double>(context, index)) {
+    double value = !array.is_mean ? sum : duration != 0 ? sum / duration : std::nan("");
+    // The mean of a constant differs from it by rounding errors, and by those of a field of single precision.
+    if (std::fabs(value - marker) <= 1e-7 * std::fabs(marker)) value = marker;
+    array.is_narrowed ? detail::store_value(destination, static_cast<float>(value))
+                      : detail::store_value(destination, value);
+    destination += array.is_narrowed ? sizeof(float) : sizeof(double);
+  }
+  return bytes;
+}
+
+void stage_record_part(const TaskContext& context) {
+  auto& part = *static_cast<DirectoryPart*>(context.user_data);
+  const auto encoded_arguments = context.get_arguments().first(context.get_arguments().size() - sizeof(void*));
+  const auto arguments = storage::decode<storage::AppendArguments>(view_elements(encoded_arguments));
+  auto& constants = **static_cast<const std::shared_ptr<detail::StagedConstants>*>(context.get_closure());
+  const auto time = std::bit_cast<double>(arguments.time_bits);
+  const auto contents = std::make_shared<std::deque<std::string>>();
+  part.owner = contents;
+  part.point_count = arguments.point_count;
+  history::RecordStamp& stamp = part.history_stamp.emplace(history::RecordStamp{time});
+  const auto add_file = [&](const std::string& name, std::string bytes, bool is_hashed) {
+    if (is_hashed) stamp.hash += history::hash_member(name, bytes);
+    part.files.push_back({name, contents->emplace_back(std::move(bytes))});
+  };
+  if (context.point == 0) {
+    add_file(history::metadata_name, arguments.metadata, false);
+    add_file(fmt::format("{}/0", history::time_name), std::string(view_bytes(time)), true);
+    if (context.views.size() != arguments.arrays.size()) {
+      const std::array bounds{time - read_common_duration(context, arguments.arrays.size()), time};
+      add_file(fmt::format("{}/0.0", bounds_name), std::string(view_bytes(bounds)), true);
+    }
+  }
+  for (std::size_t index = 0; index < arguments.arrays.size(); ++index) {
+    if (context.views[index].size == 0) continue;
+    storage::AppendedArray array = arguments.arrays[index];
+    if (!array.is_constant) array.record.emplace();
+    const std::string name = array.get_chunk_name(find_point_chunk(array, context.point, arguments.point_count));
+    if (array.is_constant && !constants.try_add_chunk(context.record->get_output_path(), name, time)) continue;
+    add_file(name, zarr::compress_chunk(convert_chunk(context, arguments, index), array.get_scalar_size()),
+             !array.is_constant);
+  }
+}
+
+constexpr TaskType append_task = define_internal_task("append_fields", stage_record_part);
+
+storage::AppendedArray describe_appended_array(const detail::Frontend& frontend, const NamedField& field,
+                                               bool is_constant, bool is_single_precision) {
+  if (field.name == history::time_name || field.name == bounds_name ||
+      std::ranges::count(field.dimensions, history::time_name) != 0) {
+    throw Error(fmt::format(R"("{}" has the name or the dimension of the time coordinate, which the call adds itself)",
+                            field.name));
+  }
+  storage::AppendedArray array{describe_field(frontend, field), is_constant};
+  array.is_mean = !is_constant && find_mean_duration(frontend.registry, field.field).has_value();
+  if (array.is_mean) {
+    if (array.data_type != "<f8") throw Error(fmt::format("the mean \"{}\" cannot have another scalar", field.name));
+    array.missing_marker = zarr::find_missing_marker(array).value();
+    array.attributes.try_emplace("cell_methods", "time: mean");
+  }
+  // Coordinates are among the constants, and need their precision.
+  array.is_narrowed = is_single_precision && !is_constant && array.data_type == "<f8";
+  if (array.is_narrowed) array.data_type = "<f4";
+  zarr::choose_chunk_bytes(array, record_chunk_bytes);
+  array.compressor = zarr::written_compressor;
+  if (!is_constant) array.record = {.dimension = history::time_name};
+  return array;
+}
+
+std::string format_record_metadata(std::span<const storage::AppendedArray> arrays, const HistoryOptions& options) {
+  cf::TimeUnits(options.time_units, cf::parse_calendar(options.calendar));
+  zarr::Store store{{arrays.begin(), arrays.end()}, options.attributes};
+  zarr::Array time{.name = history::time_name, .data_type = "<f8"};
+  time.record = {.records_per_chunk = times_per_chunk, .dimension = history::time_name};
+  if (std::ranges::any_of(arrays, &storage::AppendedArray::is_mean)) {
+    zarr::Array& bounds = store.arrays.emplace_back(time);
+    bounds.name = bounds_name;
+    bounds.shape = bounds.chunk_shape = {2};
+    bounds.dimensions = {"bounds"};
+    time.attributes["bounds"] = bounds_name;
+  }
+  time.attributes.insert(
+      {{"standard_name", "time"}, {"axis", "T"}, {"units", options.time_units}, {"calendar", options.calendar}});
+  store.arrays.push_back(std::move(time));
+  return zarr::format_metadata(store).at(history::metadata_name);
+}
+
+}  // namespace
+
+void Runtime::append_fields(std::string_view path, const std::vector<NamedField>& named_fields, double time,
+                            const HistoryOptions& options, CallSite site) {
+  frontend_->check_usable();
+  std::vector<NamedField> fields = named_fields;
+  fields.insert(fields.end(), options.constants.begin(), options.constants.end());
+  fields = arrange_grid_fields(*frontend_, std::move(fields));
+  while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
+  storage::AppendArguments arguments{.time_bits = std::bit_cast<std::uint64_t>(time), .arrays = {}, .metadata = {}};
+  std::vector<Handle> means;
+  call_with_store_errors("append_fields", site, path, [&] {
+    zarr::check_store_extension(path);
+    if (!std::isfinite(time)) throw Error(fmt::format("the time is {}, expected a finite number", time));
+    for (const NamedField& field : fields) {
+      const bool is_constant = arguments.arrays.size() >= named_fields.size();
+      const auto& array = arguments.arrays.emplace_back(
+          describe_appended_array(*frontend_, field, is_constant, options.is_single_precision));
+      if (array.is_mean) means.push_back(field.field);
+      arguments.point_count = std::max(arguments.point_count, array.get_chunk_count());
+    }
+    if (fields.size() + means.size() > detail::max_access_count) {
+      throw Error(fmt::format("{} fields, of which {} are means that count twice, exceed the limit of {}",
+                              fields.size(), means.size(), detail::max_access_count));
+    }
+    arguments.metadata = format_record_metadata(arguments.arrays, options);
+  });
+
+  const std::vector<zarr::Array> arrays(arguments.arrays.begin(), arguments.arrays.end());
+  ChunkAccesses chunks = create_chunk_accesses(*this, *frontend_, fields, arrays, arguments.point_count, site);
+  const Subset duration = create_range(0, 1, site);
+  for (const Handle mean : means)
+    chunks.accesses.push_back(
+        {find_mean_duration(frontend_->registry, mean).value(), duration.handle, Privilege::read});
+  if (!frontend_->staged_constants) frontend_->staged_constants = std::make_shared<detail::StagedConstants>();
+  const std::string encoded_arguments = storage::encode(arguments);
+  flush_launches();
+  const std::uint64_t position = frontend_->position;
+  launch_dynamic(append_task,
+                 {.accesses = chunks.accesses,
+                  .arguments = std::as_bytes(std::span(encoded_arguments)),
+                  .point_count = arguments.point_count,
+                  .output_path = path,
+                  .closure = std::make_shared<std::shared_ptr<detail::StagedConstants>>(frontend_->staged_constants)},
+                 site);
+  if (frontend_->context.outputs) frontend_->context.outputs->expect_history_record(position);
+  for (const SubsetList list : chunks.lists) destroy(list, site);
+  destroy(duration, site);
+  for (const Handle mean : means) reset_mean(*this, frontend_->registry, mean, site);
+}
+
+}  // namespace reprise

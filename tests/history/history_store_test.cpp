@@ -1,0 +1,117 @@
+// Stops the writer of a history after each of its renames, on a simulated disk.
+#include "history/history_store.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "output/output_files.hpp"
+#include "simulation/simulator/simulation.hpp"
+#include "zarr/zarr_format.hpp"
+
+namespace reprise::history {
+namespace {
+
+using simulation::DiskSnapshot;
+
+const Path store_path = "/history";
+const Path staging_path = "/staging";
+
+/// A chunk's content names the record, so the store's format is right and its arrays are not.
+std::string format_chunk(double time, char version) { return fmt::format("{}{}", time, version); }
+
+class HistoryStoreTest : public ::testing::Test {
+ protected:
+  void append_record(double time, double previous_time, char version) {
+    zarr::Array level{.name = "level", .data_type = "<f8", .shape = {4}, .chunk_shape = {2}, .compressor = "blosc"};
+    const zarr::Array depth{.name = "depth", .data_type = "<f8", .shape = {4}, .chunk_shape = {4}};
+    level.record = {.dimension = time_name};
+    zarr::Array times{.name = time_name, .data_type = "<f8"};
+    times.record = {.records_per_chunk = 2, .dimension = time_name};
+    const std::string chunk = format_chunk(time, version);
+    const std::string metadata = zarr::format_metadata({{level, depth, times}, {}}).at(metadata_name);
+    DirectoryPart part{1,
+                       {{"level/0.0", chunk}, {"level/0.1", chunk}, {"time/0", {reinterpret_cast<char*>(&time), 8}}}};
+    RecordStamp stamp{time, 0, previous_time};
+    for (const DirectoryPart::File& file : part.files) stamp.hash += hash_member(file.name, file.bytes);
+    part.files.insert(part.files.end(), {{metadata_name, metadata}, {"depth/0", "constant"}});
+    disk.remove(staging_path);
+    output::write_directory_part(disk, staging_path, part);
+    output::sync_all_members(disk, staging_path);
+    HistoryStore(disk, store_path).append_record(staging_path, stamp);
+  }
+
+  /// A run of `record_count` records, which differ from those of the first run from time 2 on.
+  void run_program(int record_count, char version) {
+    for (int time = 0; time < record_count; ++time)
+      append_record(time, time == 0 ? no_time : time - 1, time < 2 ? 'a' : version);
+    HistoryStore store(disk, store_path);
+    store.hide_later_records(staging_path, record_count - 1);
+    store.remove_hidden_records(staging_path);
+    disk.remove(staging_path);
+  }
+
+  /// Every record that a metadata file lists must have its time, and chunks of one version.
+  static void expect_complete_records(const DiskSnapshot& files) {
+    if (!files.contains(store_path)) return;
+    const auto read_file = [&](const std::string& name) { return files.at(store_path / name).value(); };
+    const auto documents = nlohmann::json::parse(read_file(metadata_name)).at("metadata");
+    const std::size_t count = documents.at("time/.zarray").at("shape").at(0);
+    EXPECT_EQ(documents.at("level/.zarray").at("shape").at(0), count);
+    if (count != 0) {
+      EXPECT_EQ(read_file("depth/0"), "constant");
+    }
+    const std::size_t array_count = nlohmann::json::parse(read_file("level/.zarray")).at("shape").at(0);
+    EXPECT_GE(array_count, count);
+    for (std::size_t record = 0; record < array_count; ++record) {
+      const auto time = static_cast<double>(record);
+      EXPECT_EQ(read_file(fmt::format("time/{}", record / 2)).substr(record % 2 * 8, 8),
+                std::string_view(reinterpret_cast<const char*>(&time), 8));
+      EXPECT_TRUE(read_file(fmt::format("level/{}.0", record)).starts_with(fmt::format("{}", record)));
+      EXPECT_EQ(read_file(fmt::format("level/{}.0", record)), read_file(fmt::format("level/{}.1", record)));
+    }
+  }
+
+  simulation::Simulation simulation{1};
+  simulation::SimulatedDisk& disk = simulation.add_machine("host").get_disk();
+};
+
+TEST_F(HistoryStoreTest, EveryIntermediateStateIsCompleteAndCanBeContinued) {
+  run_program(3, 'b');
+  const DiskSnapshot expected = disk.get_visible_snapshot();
+  disk.restore_snapshot({});
+  std::vector<DiskSnapshot> states;
+  disk.set_rename_observer([&](const Path&) {
+    states.push_back(disk.get_visible_snapshot());
+    states.push_back(disk.get_durable_snapshot());
+  });
+  run_program(5, 'a');
+  run_program(4, 'b');
+  run_program(3, 'b');
+  disk.set_rename_observer([](const Path&) {});
+  EXPECT_EQ(disk.get_visible_snapshot(), expected);
+  ASSERT_GT(states.size(), 100U);
+  for (const DiskSnapshot& state : states) {
+    expect_complete_records(state);
+    disk.restore_snapshot(state);
+    run_program(3, 'b');
+    ASSERT_EQ(disk.get_visible_snapshot(), expected);
+  }
+}
+
+TEST_F(HistoryStoreTest, AnAppendedRecordIsDurable) {
+  for (const double time : {0, 1, 2}) {
+    append_record(time, time == 0 ? no_time : time - 1, 'a');
+    disk.restore_snapshot(disk.get_durable_snapshot());
+    expect_complete_records(disk.get_visible_snapshot());
+    EXPECT_EQ(HistoryStore(disk, store_path).read_time_range().value().last, time);
+  }
+}
+
+TEST_F(HistoryStoreTest, ARepeatedRecordChangesNoFile) {
+  run_program(4, 'a');
+  disk.set_rename_observer([](const Path& target) { ADD_FAILURE() << target; });
+  append_record(2, 1, 'a');
+}
+
+}  // namespace
+}  // namespace reprise::history
