@@ -30,3 +30,11 @@ first listing of 0.4.0. Python's importer lists too, so a directory with modules
 **Not detected.** A branch still takes a later output for the user's file in a look-up by name, and in a listing of a directory with modules or, on shared
 disks, without earlier outputs. It also gets the size of a later version. Reads are not checked after a checkpoint of 0.3.0 or earlier, in a history that 0.5.0
 or 0.6.0 has upgraded, or if a changed program resumes the newest, unnamed checkpoint.
+
+**Second reading.** These are now a precondition in docs/guarantees.md, after three stops were tried.
+
+| Stop | Result |
+| --- | --- |
+| Refuse reads of earlier outputs in branches of 0.3.0 too | Built. It refuses the stored named checkpoint `grid` of 0.3.0, whose output was never overwritten. Both cases leave the same records |
+| Treat `--accept-changed-program` as a branch | Every upgrade recompiles the program and passes it, so this refuses the ordinary resumes of the table above |
+| Refuse a look-up of a file that the checkpoint has no record of | A later output and the new forcing file of a branch leave the same state, and the second is the usual reason for a branch |
