@@ -17,6 +17,7 @@ run_directory=${1:?usage: sbatch reprise.sbatch RUN_DIRECTORY [OPTION...] -- PRO
 shift
 launcher_pid=
 is_time_limit_near=false
+is_script_terminated=false
 # The id of the last task of a job array names the whole array.
 job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
 job=${job:-${SLURM_JOB_ID-}}
@@ -28,7 +29,7 @@ stop_launcher() {
   kill -TERM "$launcher_pid" 2>/dev/null
 }
 trap 'is_time_limit_near=true; stop_launcher' USR1
-trap stop_launcher TERM
+trap 'is_script_terminated=true; stop_launcher' TERM
 
 # The launcher runs in the background because bash delays traps during a foreground command.
 run_launcher() {
@@ -54,13 +55,24 @@ read_checkpoint() {
 # With --no-kill, Slurm does not requeue a job whose batch host has failed, so two other hosts watch for that.
 # shellcheck disable=SC2016  # Their shells expand the variables.
 watch_batch_host='while sleep 5; do
-  hosts=$(squeue --noheader --job="$2" --format=%N) && hosts=$(scontrol show hostnames "$hosts") &&
+  hosts=$(squeue --noheader --job="$2" --format=%N) && hosts=$(scontrol show hostnames "$(paste -s -d , <<<"$hosts")") &&
     [[ -n $hosts ]] && ! grep -qxF "$1" <<<"$hosts" && scontrol requeue "$2" && break
 done'
 watcher_pids=()
 if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
-  for host in $(scontrol show hostnames "$SLURM_JOB_NODELIST" | grep -vxF "$SLURMD_NODENAME" | tail -n 2); do
-    srun --nodelist="$host" --nodes=1 --ntasks=1 --overlap --mpi=none --job-name=reprise-watcher --quiet \
+  hosts=()
+  declare -A components  # By host. Empty unless the job is heterogeneous.
+  for ((component = 0; component < ${SLURM_HET_SIZE:-1}; ++component)); do
+    host_list=SLURM_JOB_NODELIST${SLURM_HET_SIZE:+_HET_GROUP_$component}
+    for host in $(scontrol show hostnames "${!host_list}" | grep -vxF "$SLURMD_NODENAME"); do
+      hosts=("$host" "${hosts[@]:0:1}")
+      components[$host]=${SLURM_HET_SIZE:+$component}
+    done
+  done
+  for host in "${hosts[@]}"; do
+    env -uSLURM_GPUS -uSLURM_NTASKS_PER_GPU -uSLURM_NTASKS_PER_TRES \
+      srun --nodelist="$host" --nodes=1 --ntasks=1 --overlap --mpi=none --export=ALL --job-name=reprise-watcher --quiet \
+      --gres=none ${components[$host]:+--het-group="${components[$host]}"} \
       bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" "$job" </dev/null &>/dev/null &
     watcher_pids+=($!)
   done
@@ -69,7 +81,7 @@ trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXI
 
 # A job inherits this variable from a requeued job that has submitted it, so Slurm's own count comes first.
 restart_count=${SLURM_RESTART_COUNT:-0}
-if [[ -n ${SLURM_JOB_NODELIST-} ]] && count=$(squeue --noheader --job="$job" --Format=RestartCnt) && [[ -n $count ]]; then
+if [[ -n ${SLURM_JOB_NODELIST-} ]] && count=$(squeue --noheader --job="$job" --Format=RestartCnt | head -n 1) && [[ -n $count ]]; then
   restart_count=${count// /}
 fi
 initial_checkpoint=
@@ -77,7 +89,11 @@ initial_checkpoint=
 # --resume-from and --overwrite apply until they have been carried out. Later starts of the job resume.
 run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job:$restart_count" "$@"
 
-if $is_time_limit_near && ((exit_status == 143)); then
+# Preemption with a grace time signals only the steps, and Slurm before 24.05 does not requeue a job that then ends.
+if ((exit_status == 143)) && [[ -n ${SLURM_JOB_NODELIST-} ]] && ! $is_script_terminated &&
+  scontrol show job "$job" | grep -q ' PreemptTime=[0-9]'; then
+  scontrol requeue "$job"
+elif $is_time_limit_near && ((exit_status == 143)); then
   if [[ $(read_checkpoint) != "$initial_checkpoint" ]]; then
     scontrol requeue "$job"
   else

@@ -34,7 +34,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   options.command_id = generate_command_id(options);
   apply_job_progress(read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory),
                      nodes.size(), options);
-  const std::vector<Descriptor> locks = prepare_run_directory(options, true);
+  const std::vector<DirectoryLock> locks = prepare_run_directory(options, true);
   if (std::exchange(options.is_overwrite, false)) delete_earlier_run(options);
   const auto extra_directories = list_extra_directories(options.run_directory, 0, nodes.size(), false);
   const std::string secret = generate_secret();

@@ -10,6 +10,7 @@
 #include "cli/launcher.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/remote_run.hpp"
+#include "cli/shared_step.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/end_notifier_process.hpp"
 #include "execution/worker_thread.hpp"
@@ -287,6 +288,7 @@ int run_command_line(int argument_count, char** arguments) {
   if (argument_count > 1 && std::string_view(arguments[1]) == "remote-agent") run_remote_agent();
   if (argument_count == 2 && std::string_view(arguments[1]) == cluster::end_notifier_command)
     return cluster::run_end_notifier();
+  if (argument_count == 4 && arguments[1] == tunnel_agent_command) return run_tunnel_agent(arguments[2], arguments[3]);
   if (argument_count == 4 && std::string_view(arguments[1]) == "collect-agent")
     return run_collect_agent(arguments[2], arguments[3]);
   CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");

@@ -23,7 +23,7 @@ namespace {
 constexpr std::size_t min_secret_bytes = 16;
 
 /// Waits while the disk has no space for the directories or their lock files.
-std::vector<Descriptor> lock_when_writable(const RunOptions& options, NodeId id) {
+std::vector<DirectoryLock> lock_when_writable(const RunOptions& options, NodeId id) {
   for (bool is_reported = false;; is_reported = true) {
     try {
       return prepare_node_directory(options, id);
@@ -105,7 +105,7 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
       node_options.failure_domain.empty() ? layout.failure_domain : node_options.failure_domain;
   config.agent.listen_host = node_options.interface.empty() ? get_listen_host(nodes[id].host) : nodes[id].host;
 
-  const std::vector<Descriptor> locks = lock_when_writable(options, id);
+  const std::vector<DirectoryLock> locks = lock_when_writable(options, id);
   config.agent.extra_directories =
       list_extra_directories(options.run_directory, id, nodes.size(), options.is_resume || options.is_overwrite);
   if (options.is_resume) {

@@ -129,7 +129,7 @@ void run_remote_agent() {
   if (!reply.error.empty()) std::_Exit(1);
 
   const auto config = cluster::decode_line<cluster::ProcessConfig>(receive_line(reader));
-  const Descriptor lock = lock_directory(config.agent.directory);
+  const DirectoryLock lock = lock_directory(config.agent.directory);
   separate_hard_links(config.agent.directory);
   auto [agent_input, agent_input_writer] = create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);

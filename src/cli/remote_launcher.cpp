@@ -6,10 +6,12 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <list>
 
 #include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
+#include "cli/slurm.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
 #include "supervision/line_stream.hpp"
@@ -27,22 +29,18 @@ constexpr std::uint32_t max_failure_count = 5;
 constexpr Duration max_isolation_time = std::chrono::minutes(5);
 constexpr int poll_timeout_ms = 100;
 
-/// One ssh or srun process.
+/// Fewer hosts that start together get one srun each, which needs no connection back to the launcher.
+constexpr std::size_t min_shared_step_size = 4;
+/// A host that has failed so often in a row gets its own srun, since it may be the one that keeps a step from starting.
+constexpr std::uint32_t max_shared_failure_count = 2;
+
+/// The streams of one agent.
 struct Connection {
-  Connection(std::vector<std::string> command, std::pair<Descriptor, Descriptor> sockets)
-      : channel(std::move(sockets.first)),
-        reader(channel.get()),
-        // If the launcher is killed, the end of standard input ends the agent and then this process.
-        process({std::move(command),
-                 {{sockets.second.get(), STDIN_FILENO}, {sockets.second.get(), STDOUT_FILENO}},
-                 {},
-                 "",
-                 SIGCONT,
-                 true}) {}
+  explicit Connection(Descriptor socket) : channel(std::move(socket)), reader(channel.get()) {}
 
   Descriptor channel;
   LineReader reader;
-  cluster::ChildProcess process;
+  std::optional<cluster::ChildProcess> process;  ///< ssh or srun, unless the agent is part of a SharedStep.
   std::optional<SetupReply> reply;
   std::optional<Duration> configuration_time;
   bool has_answered = false;
@@ -67,9 +65,7 @@ class RemoteLauncher {
     Duration event_time = get_time();
     while (!is_aborted_) {
       const bool is_ending = is_terminating_ || recorder_.get_outcome();
-      for (NodeId id = 0; id < nodes_.size() && !is_ending; ++id) {
-        if (!nodes_[id].connection && get_time() >= nodes_[id].retry_time) connect(id);
-      }
+      if (!is_ending) connect_due_nodes();
       if (is_ending && !has_connections()) break;
       const bool has_events = handle_events();
       if (!has_started_) start_when_ready();
@@ -116,11 +112,59 @@ class RemoteLauncher {
     recorder_.record(cluster::Outcome{0, exit_status, exit_status != 1, message, {}, {}});
   }
 
-  void connect(NodeId id) {
-    const Address& address = plan_.nodes[id];
+  void connect_due_nodes() {
+    // Each step has a host at most once. The key is the component of the job, and the node's index on its host.
+    std::map<std::pair<std::size_t, std::size_t>, std::vector<NodeId>> groups;
+    std::map<std::string, std::size_t> node_counts;
+    const Duration now = get_time();
+    // The nodes of a lost step become due within moments of each other, and should share the next one.
+    if (std::ranges::none_of(nodes_,
+                             [&](const RemoteNode& node) { return !node.connection && now >= node.retry_time; }))
+      return;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      if (nodes_[id].connection || now + first_retry_delay < nodes_[id].retry_time) continue;
+      const std::string& host = plan_.nodes[id].host;
+      if (plan_.wrap_shared_command && nodes_[id].failure_count < max_shared_failure_count) {
+        groups[{find_job_component(host), node_counts[host]++}].push_back(id);
+      } else {
+        start_process(id);
+      }
+    }
+    for (const auto& [key, ids] : groups) {
+      if (ids.size() < min_shared_step_size) {
+        for (const NodeId id : ids) start_process(id);
+        continue;
+      }
+      std::map<std::string, Descriptor> streams;
+      for (const NodeId id : ids) streams.emplace(plan_.nodes[id].host, create_connection(id));
+      shared_steps_.emplace_back(plan_.wrap_shared_command, executable_, std::move(streams));
+      for (const NodeId id : ids) send_request(id);
+    }
+  }
+
+  void start_process(NodeId id) {
+    Descriptor stream = create_connection(id);
+    cluster::ChildProcess::Options options;
     // The node's index only labels the process.
-    nodes_[id].connection = std::make_unique<Connection>(
-        plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}), create_socket_pair());
+    options.arguments = plan_.wrap_command(plan_.nodes[id].host, {executable_, "remote-agent", std::to_string(id)});
+    options.descriptors = {{stream.get(), STDIN_FILENO}, {stream.get(), STDOUT_FILENO}};
+    // If the launcher is killed, the end of standard input ends the agent and then this process.
+    options.parent_death_signal = SIGCONT;
+    options.is_sigterm_ignored = true;
+    nodes_[id].connection->process.emplace(std::move(options));
+    stream = Descriptor();
+    send_request(id);
+  }
+
+  /// Returns the agent's end.
+  Descriptor create_connection(NodeId id) {
+    auto [channel, stream] = create_socket_pair();
+    nodes_[id].connection = std::make_unique<Connection>(std::move(channel));
+    return std::move(stream);
+  }
+
+  void send_request(NodeId id) {
+    const Address& address = plan_.nodes[id];
     SetupRequest request = plan_.request;
     request.host = plan_.host_addresses.contains(address.host) ? plan_.host_addresses[address.host] : address.host;
     request.index = id;
@@ -243,6 +287,8 @@ class RemoteLauncher {
     poll(sources.data(), sources.size(), poll_timeout_ms);
     const Duration wait_time = std::min<Duration>(get_time() - start_time, std::chrono::milliseconds(poll_timeout_ms));
     handle_signals();
+    for (SharedStep& step : shared_steps_) step.accept_connections();
+    shared_steps_.remove_if([](const SharedStep& step) { return step.has_ended(); });
     bool has_events = false;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       Connection* connection = nodes_[id].connection.get();
@@ -271,16 +317,20 @@ class RemoteLauncher {
     for (RemoteNode& node : nodes_) {
       if (is_ready(node)) shutdown(node.connection->channel.get(), SHUT_WR);
       // Unlike SIGKILL, this lets srun cancel a step that it has created.
-      else if (node.connection)
-        node.connection->process.send_signal(SIGHUP);
+      else if (node.connection && node.connection->process)
+        node.connection->process->send_signal(SIGHUP);
+      else
+        node.connection.reset();
     }
+    for (SharedStep& step : shared_steps_) step.cancel_start();
     const Duration deadline = get_time() + disconnect_timeout;
-    while (has_connections() && get_time() < deadline) handle_events();
+    while ((has_connections() || !shared_steps_.empty()) && get_time() < deadline) handle_events();
   }
 
   RemotePlan plan_;
   RunRecorder& recorder_;
   std::vector<RemoteNode> nodes_;
+  std::list<SharedStep> shared_steps_;
   std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();

@@ -5,6 +5,7 @@
 
 #include "cli/remote_protocol.hpp"
 #include "cli/run_recorder.hpp"
+#include "cli/shared_step.hpp"
 
 namespace reprise::cli {
 
@@ -19,6 +20,7 @@ struct RemotePlan {
   /// Called once every host has accepted the run, and before any agent starts. It may change `options`.
   std::function<void(const JobProgress& job_progress, RunOptions& options)> prepare_start{};
   std::map<std::string, std::string> failure_domains{};  ///< By the hosts of `nodes`.
+  WrapSharedCommand wrap_shared_command{};               ///< Set under Slurm.
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and

@@ -78,7 +78,7 @@ int run_remote_nodes(RemotePlan plan) {
   const RunOptions given_options = options;
   JobProgress job_progress = read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory);
   apply_job_progress(job_progress, plan.nodes.size(), options);
-  const std::vector<Descriptor> locks = prepare_run_directory(options, false);
+  const std::vector<DirectoryLock> locks = prepare_run_directory(options, false);
   if (options.is_resume) restore_node_indices(plan.nodes, options.run_directory);
 
   SetupRequest& request = plan.request;
@@ -140,6 +140,7 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
     plan.request.environment = list_exported_variables();
   } else if (!launch_options.is_local) {
     hosts = list_allocated_hosts();
+    plan.wrap_shared_command = wrap_in_shared_srun;
     if (!hosts.empty()) plan.host_addresses = read_slurm_addresses(hosts);
   }
   plan.request.interface = launch_options.interface;

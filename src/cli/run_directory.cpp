@@ -151,12 +151,6 @@ Path create_default_directory() {
   return path;
 }
 
-flock get_whole_file_lock(short type) {
-  flock lock{};
-  lock.l_type = type;
-  return lock;
-}
-
 /// The status of a launcher's run is beside the directories of its nodes.
 bool is_recorded_as_active(const Path& directory) {
   for (const Path& path : {directory / "status.json", directory / "../status.json"}) {
@@ -231,37 +225,9 @@ Path get_diagnostics_path(const Path& run_directory, const std::string& name, st
   return run_directory / "diagnostics" / Path(name).filename() / std::to_string(node_index);
 }
 
-Descriptor lock_directory(const Path& directory, std::optional<NodeId> node) {
-  create_directories(get_system_disk(), fs::absolute(directory));
-  const Path path = directory / lock_file_name;
-  // After `cp -al`, a directory and its copy would lock each other.
-  if (std::error_code error; hard_link_count(path, error) > 1 && !error && !is_directory_locked(directory, false))
-    remove(path);
-  Descriptor file = cluster::open_descriptor(path, O_RDWR | O_CREAT);
-  flock lock = get_whole_file_lock(F_WRLCK);
-  lock.l_start = node.value_or(0);
-  lock.l_len = node ? 1 : 0;
-  // Some parallel file systems have no locks, and report another error.
-  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
-    throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
-  }
-  return file;
-}
-
-Descriptor exclude_runs(const Path& directory) {
-  if (!exists(directory / lock_file_name)) return Descriptor();
-  Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
-  flock lock = get_whole_file_lock(F_RDLCK);
-  fcntl(file.get(), F_OFD_SETLK, &lock);
-  return file;
-}
-
 bool is_directory_locked(const Path& directory, bool should_read_status) {
-  if (!exists(directory / lock_file_name)) return false;
-  const Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
-  flock lock = get_whole_file_lock(F_RDLCK);
-  if (fcntl(file.get(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
-  return should_read_status && is_recorded_as_active(directory);
+  const std::optional<bool> is_locked = query_directory_lock(directory);
+  return is_locked ? *is_locked : should_read_status && is_recorded_as_active(directory);
 }
 
 void check_node_locks(const Path& run_directory, bool should_wait) {
@@ -286,13 +252,19 @@ void separate_hard_links(const Path& directory) {
   }
 }
 
-std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_complete) {
+std::vector<DirectoryLock> prepare_run_directory(RunOptions& options, bool is_complete) {
   if (options.is_resume && options.checkpoint_directory.empty()) {
     if (options.run_directory.empty()) throw UsageError("--resume requires --run-directory");
     if (is_complete && list_run_files(options.run_directory).empty())
       throw std::invalid_argument("cannot resume: " + options.run_directory + " holds no acknowledged checkpoint");
   }
   check_shared_checkpoints(options);
+  if (!options.run_directory.empty() && (options.is_resume || options.is_overwrite)) {
+    std::vector<Path> directories{options.run_directory, options.checkpoint_directory};
+    for (const NodeId id : list_node_names(options.run_directory))
+      directories.push_back(get_node_directory(options.run_directory, id));
+    remove_abandoned_locks(directories);
+  }
   if (!options.checkpoint_directory.empty())
     check_run_files(options, options.checkpoint_directory, list_shared_files(options.checkpoint_directory));
   if (options.run_directory.empty()) options.run_directory = create_default_directory();
@@ -304,7 +276,7 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
     if (!options.is_resume && !is_node_directory(directory)) throw_foreign_file_error(directory);
   }
 
-  std::vector<Descriptor> locks;
+  std::vector<DirectoryLock> locks;
   locks.push_back(lock_directory(run_directory));
   if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory));
   check_node_locks(run_directory, options.is_resume);
@@ -325,15 +297,20 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   return locks;
 }
 
-std::vector<Descriptor> prepare_node_directory(const RunOptions& options, NodeId id) {
+std::vector<DirectoryLock> prepare_node_directory(const RunOptions& options, NodeId id) {
   const Path directory = get_node_directory(options.run_directory, id);
   if (options.is_overwrite && exists(directory) && !is_node_directory(directory)) throw_foreign_file_error(directory);
   if (!options.is_overwrite && !options.checkpoint_directory.empty()) check_shared_directory_mounted(options, id);
-  std::vector<Descriptor> locks;
-  locks.push_back(lock_directory(options.run_directory, id));
+  std::vector<DirectoryLock> locks;
+  remove_abandoned_locks({options.run_directory, options.checkpoint_directory, directory}, true);
+  // A live node would hold the lock of its own directory too, so these two are those of a failed host.
+  const bool has_abandoned_locks = has_node_lock(options.run_directory, id);
+  if (!has_abandoned_locks) locks.push_back(lock_directory(options.run_directory, id));
   locks.push_back(lock_directory(directory));
   // Two runs in one shared directory would delete each other's checkpoints.
-  if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory, id));
+  if (has_separate_shared_directory(options) &&
+      !(has_abandoned_locks && has_node_lock(options.checkpoint_directory, id)))
+    locks.push_back(lock_directory(options.checkpoint_directory, id));
   if (!options.is_overwrite && !options.checkpoint_directory.empty()) has_other_run(options, {id});
   if (options.is_resume) check_output_directories(options, {id});
   separate_hard_links(directory);

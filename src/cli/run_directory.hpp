@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "checkpoint/storage.hpp"
+#include "cli/directory_lock.hpp"
 #include "cli/run_options.hpp"
 #include "platform/descriptor.hpp"
 
 namespace reprise::cli {
 
-inline constexpr const char* lock_file_name = "reprise.lock";
 /// Holds files of an overwritten run until they are deleted.
 inline constexpr const char* trash_directory_name = ".reprise-deleted";
 /// At the top of the run directory. Under `reprise node`, they are left over from an earlier command.
@@ -37,11 +37,6 @@ void remove_temporary_outputs(const Path& run_directory);
 /// Document `name` of the node with rank `node_index`.
 Path get_diagnostics_path(const Path& run_directory, const std::string& name, std::uint32_t node_index);
 
-/// Creates `directory` and locks it until the result is destroyed. Throws if another process holds the lock.
-/// The locks of different values of `node` do not conflict.
-Descriptor lock_directory(const Path& directory, std::optional<NodeId> node = std::nullopt);
-/// Keeps a run from locking `directory` until the result is destroyed, unless one has. Any number of processes may.
-Descriptor exclude_runs(const Path& directory);
 /// Whether a run with this `state` in its status.json has ended.
 bool is_final_state(std::string_view state);
 /// On a file system without locks, true only if `should_read_status` is set and status.json shows an active run.
@@ -56,9 +51,9 @@ void separate_hard_links(const Path& directory);
 [[noreturn]] void throw_earlier_run_error(const Path& directory);
 /// Checks the directories of a launcher's run, and returns their locks. Chooses a new run directory if `options` names
 /// none. Throws if they hold anything that the options do not allow. `is_complete`: no other host has node directories.
-std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_complete);
+std::vector<DirectoryLock> prepare_run_directory(RunOptions& options, bool is_complete);
 /// The same for `reprise node`.
-std::vector<Descriptor> prepare_node_directory(const RunOptions& options, NodeId id);
+std::vector<DirectoryLock> prepare_node_directory(const RunOptions& options, NodeId id);
 
 /// For the names of run directories and the lines of their logs.
 std::tm get_local_time();

@@ -11,6 +11,7 @@
 #include "cli/usage_error.hpp"
 #include "cluster/shared_options.hpp"
 #include "cluster/system/child_process.hpp"
+#include "cluster/system/etcd.hpp"
 #include "supervision/agent_link_serialization.hpp"
 
 namespace reprise::cli {
@@ -124,7 +125,7 @@ void check_environment(const RunOptions& options) {
     throw std::invalid_argument(fmt::format("cannot find an executable program \"{}\"{}", program,
                                             cluster::find_executable("./" + program) ? "; use ./" + program : ""));
   }
-  if (options.metadata_store_endpoints.empty() && !cluster::find_executable("etcd")) {
+  if (options.metadata_store_endpoints.empty() && !cluster::find_etcd_executable()) {
     throw std::invalid_argument("etcd is not on PATH; install it (Debian: etcd-server) or pass --etcd-endpoints");
   }
   check_report_path(options);

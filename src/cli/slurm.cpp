@@ -7,6 +7,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <regex>
+
 #include "cluster/system/child_process.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -18,13 +21,45 @@ std::vector<std::string> read_command_lines(std::vector<std::string> command) {
   cluster::ChildProcess::Options options;
   options.arguments = std::move(command);
   options.descriptors = {{child_output.get(), STDOUT_FILENO}};
-  options.removed_variable_prefix = "SINFO_";  // They would filter or format the output.
+  options.removed_variable_prefixes = {"SINFO_"};  // They would filter or format the output.
   const cluster::ChildProcess process(std::move(options));
   child_output = Descriptor();
   std::vector<std::string> lines;
   LineReader reader(output.get());
   while (const auto line = reader.read_line()) lines.emplace_back(absl::StripAsciiWhitespace(*line));
   return lines;
+}
+
+/// The hosts of each component of the enclosing job. Only a heterogeneous job has several.
+const std::vector<std::vector<std::string>>& list_job_components() {
+  static const auto components = [] {
+    std::vector<std::string> host_lists{get_variable("SLURM_JOB_NODELIST")};
+    for (std::uint32_t index = 1; index < get_integer_variable("SLURM_HET_SIZE").value_or(1); ++index)
+      host_lists.push_back(get_variable(fmt::format("SLURM_JOB_NODELIST_HET_GROUP_{}", index).c_str()));
+    std::vector<std::vector<std::string>> expanded_lists;
+    for (const std::string& host_list : host_lists) {
+      if (host_list.empty()) break;
+      expanded_lists.push_back(host_list == get_variable("SLURMD_NODENAME") ? std::vector{host_list}
+                                                                            : expand_slurm_hosts(host_list));
+    }
+    return expanded_lists;
+  }();
+  return components;
+}
+
+/// The smallest number of GPUs that the job has on one of its hosts.
+std::uint32_t count_gpus_per_host() {
+  static const std::uint32_t count = [] {
+    const std::regex pattern(R"(^Nodes=.*[=,]gpu(?::[^:(,]+)?:(\d{1,6})\()");
+    std::optional<std::uint32_t> minimum;
+    for (const std::string& line :
+         read_command_lines({"scontrol", "--details", "show", "job", get_variable("SLURM_JOB_ID")})) {
+      if (std::smatch match; std::regex_search(line, match, pattern))
+        minimum = std::min<std::uint32_t>(minimum.value_or(UINT32_MAX), std::stoul(match.str(1)));
+    }
+    return minimum.value_or(1);
+  }();
+  return count;
 }
 
 }  // namespace
@@ -76,24 +111,50 @@ std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::s
 }
 
 std::vector<std::string> list_allocated_hosts() {
-  const std::string host_list = get_variable("SLURM_JOB_NODELIST");
-  if (host_list.empty() || host_list == get_variable("SLURMD_NODENAME")) return {};
-  return expand_slurm_hosts(host_list);
+  std::vector<std::string> hosts;
+  for (const std::vector<std::string>& component : list_job_components()) {
+    for (const std::string& host : component) {
+      if (std::ranges::find(hosts, host) == hosts.end()) hosts.push_back(host);
+    }
+  }
+  if (hosts == std::vector{get_variable("SLURMD_NODENAME")}) hosts.clear();
+  return hosts;
+}
+
+std::size_t find_job_component(const std::string& host) {
+  const auto& components = list_job_components();
+  const auto component =
+      std::ranges::find_if(components, [&](const auto& hosts) { return std::ranges::count(hosts, host) != 0; });
+  return component != components.end() ? component - components.begin() : 0;
+}
+
+std::vector<std::string> wrap_in_shared_srun(const std::vector<std::string>& hosts,
+                                             const std::vector<std::string>& command) {
+  // These variables would make srun alter or redirect the streams.
+  std::vector<std::string> arguments{
+      "env",          "-uSLURM_LABELIO", "-uSLURM_UNBUFFEREDIO", "-uSLURM_STDINMODE", "-uSLURM_STDOUTMODE",
+      "-uSRUN_INPUT", "-uSRUN_OUTPUT"};
+  // The step gets all of the job's cores and GPUs on each host, whatever task layout the job was submitted with. srun
+  // ignores --whole if it finds a number of CPUs for each task or GPU.
+  arguments.insert(arguments.end(), {"-uSLURM_CPUS_PER_TASK", "-uSLURM_TRES_PER_TASK", "-uSRUN_CPUS_PER_TASK",
+                                     "-uSLURM_CPUS_PER_GPU", "-uSLURM_EXACT", "-uSLURM_GPUS", "-uSLURM_GPUS_PER_TASK",
+                                     "-uSLURM_NTASKS_PER_GPU", "-uSLURM_NTASKS_PER_TRES"});
+  arguments.insert(arguments.end(), {"srun", fmt::format("--nodelist={}", fmt::join(hosts, ",")),
+                                     fmt::format("--nodes={}", hosts.size()), fmt::format("--ntasks={}", hosts.size()),
+                                     "--ntasks-per-node=1", "--overlap", "--whole", "--cpu-bind=none", "--mpi=none",
+                                     "--export=ALL", "--job-name=reprise", "--quiet"});
+  // A step would inherit the total of --gpus, which a part of the hosts does not have.
+  if (!get_variable("SLURM_GPUS").empty())
+    arguments.push_back(fmt::format("--gpus-per-node={}", count_gpus_per_host()));
+  if (hosts.size() > 1) arguments.insert(arguments.end(), {"--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  if (list_job_components().size() > 1)
+    arguments.push_back(fmt::format("--het-group={}", find_job_component(hosts.at(0))));
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return arguments;
 }
 
 std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector<std::string>& command) {
-  // These variables would make srun alter or redirect the streams.
-  std::vector<std::string> arguments{"env", "-uSLURM_LABELIO", "-uSLURM_UNBUFFEREDIO", "-uSLURM_STDINMODE",
-                                     "-uSLURM_STDOUTMODE"};
-  // The step gets all of the job's cores on the host, whatever task layout the job was submitted with. srun
-  // ignores --whole if it finds a number of CPUs for each task or GPU.
-  arguments.insert(arguments.end(), {"-uSLURM_CPUS_PER_TASK", "-uSLURM_TRES_PER_TASK", "-uSRUN_CPUS_PER_TASK",
-                                     "-uSLURM_CPUS_PER_GPU", "-uSLURM_EXACT"});
-  arguments.insert(arguments.end(),
-                   {"srun", "--nodelist=" + host, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap",
-                    "--whole", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"});
-  arguments.insert(arguments.end(), command.begin(), command.end());
-  return arguments;
+  return wrap_in_shared_srun({host}, command);
 }
 
 }  // namespace reprise::cli

@@ -27,6 +27,12 @@ std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::s
 /// The hosts of the enclosing allocation. Empty outside one, and if it consists of this machine alone.
 std::vector<std::string> list_allocated_hosts();
 
+/// The index of the component of a heterogeneous job that has `host`, and otherwise 0.
+std::size_t find_job_component(const std::string& host);
+
+/// Runs `command` once on each of `hosts`, which belong to one component, as one job step that survives their loss.
+std::vector<std::string> wrap_in_shared_srun(const std::vector<std::string>& hosts,
+                                             const std::vector<std::string>& command);
 /// Runs `command` on `host` as a job step of its own, so that its loss affects no other step and it can be restarted.
 std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector<std::string>& command);
 

@@ -11,8 +11,11 @@ else()
   find_package(httplib REQUIRED)
   set(httplib_target httplib::httplib)
 endif()
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 file(GLOB cluster_system_sources CONFIGURE_DEPENDS system/*.cpp)
 add_library(reprise_cluster_system STATIC ${cluster_system_sources})
-target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE reprise_file_server ${httplib_target})
-target_compile_definitions(reprise_cluster_system PRIVATE CPPHTTPLIB_OPENSSL_SUPPORT
+target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE reprise_file_server ${httplib_target}
+                      PkgConfig::nghttp2)
+# With select(), cpp-httplib up to 0.19 refuses descriptors from 1,024 on.
+target_compile_definitions(reprise_cluster_system PRIVATE CPPHTTPLIB_OPENSSL_SUPPORT CPPHTTPLIB_USE_POLL
                            REPRISE_RELATIVE_LIBRARY_DIRECTORY="${reprise_bin_to_lib}")

@@ -110,9 +110,11 @@ void MetadataStoreDriver::run_reconciliation_loop() {
       is_reached = advance(goal, result);
     } catch (const MetadataStoreError& error) {
       last_error_ = error.what();
-      is_refused_ = dynamic_cast<const MetadataStoreRefusal*>(&error) != nullptr;
       // A pause of this process is no outage of the store.
-      outage_time_ += std::min(clock.get_time() - start_time, min_overdue_time / 2) + retry_interval;
+      const Duration duration = std::min(clock.get_time() - start_time, min_overdue_time / 2) + retry_interval;
+      outage_time_ += duration;
+      refusal_time_ =
+          dynamic_cast<const MetadataStoreRefusal*>(&error) != nullptr ? refusal_time_ + duration : Duration::zero();
     }
     classify_outage(result);
 
@@ -127,9 +129,8 @@ void MetadataStoreDriver::run_reconciliation_loop() {
 
 void MetadataStoreDriver::classify_outage(Result& result) const {
   const bool cannot_start = !has_succeeded_ && founder_count_ > max_founder_count;
-  const Duration max_time =
-      is_refused_ ? config_.failure_timeout : std::max(max_outage_time, 8 * config_.failure_timeout);
-  result.is_unusable = cannot_start || outage_time_ > max_time;
+  result.is_unusable = cannot_start || refusal_time_ > config_.failure_timeout ||
+                       outage_time_ > std::max(max_outage_time, 8 * config_.failure_timeout);
   result.is_overdue = result.is_unusable || outage_time_ > get_overdue_time(config_);
   result.error = result.is_unusable || outage_time_ > config_.failure_timeout ? last_error_ : "";
 }
@@ -154,7 +155,7 @@ bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
   // Not before the commit: a leader whose link drops large packets still answers the small requests.
   success_time_ = platform_.get_clock().get_time();
   founder_count_ = 0;
-  outage_time_ = {};
+  outage_time_ = refusal_time_ = {};
   if (!is_claimed) return true;
   return !needs_commit && (!is_managing || repair_membership(goal, result.config));
 }

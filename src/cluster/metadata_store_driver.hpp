@@ -75,7 +75,7 @@ class MetadataStoreDriver {
   std::size_t founder_count_ = 0;
   Duration outage_time_{0};  ///< Without the time in which there was no goal.
   std::string last_error_;
-  bool is_refused_ = false;  ///< `last_error_` is a MetadataStoreRefusal.
+  Duration refusal_time_{0};  ///< The end of the outage in which every error was a MetadataStoreRefusal.
 
   std::unique_ptr<Thread> thread_;
 };

@@ -3,9 +3,12 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "cluster/run_observer.hpp"
 #include "cluster/system/certificates.hpp"
 #include "cluster/system/child_process.hpp"
+#include "encoding/serialization.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -35,6 +38,14 @@ class Etcd : public ::testing::Test {
     }));
     config.failure_timeout = std::chrono::minutes(4);
     store = connect_etcd(config, "run", {url}, tls);
+  }
+
+  /// A request to the JSON gateway, as another client makes it.
+  [[nodiscard]] nlohmann::json post_request(const std::string& path, const nlohmann::json& body) const {
+    const CommandResult result =
+        run_command({"curl", "--noproxy", "*", "--silent", "--show-error", "--cacert", tls.authority, "--cert",
+                     tls.certificate, "--key", tls.key, "--data", body.dump(), url + "/v3/" + path});
+    return nlohmann::json::parse(result.standard_output);
   }
 
   TemporaryDirectory directory;
@@ -70,6 +81,35 @@ TEST_F(Etcd, AHigherEpochFencesTheCommitsOfALowerOne) {
   EXPECT_EQ(store->claim_epoch({9, "late"}).claim.epoch, 10);
   EXPECT_EQ(store->claim_epoch({10, "second"}).record, record);
   EXPECT_EQ(connect_etcd(config, "another run", {url}, tls)->claim_epoch({1, "other"}).record, "");
+}
+
+TEST_F(Etcd, ContinuesFromTheUncompressedRecordOfVersion060) {
+  const MetadataStore::Claim claim{1, "first"};
+  const std::string record = R"({"record":"old"})";
+  ASSERT_TRUE(
+      post_request("kv/put", {{"key", encode_base64("reprise/run/checkpoint")}, {"value", encode_base64(record)}})
+          .contains("header"));
+  EXPECT_EQ(store->claim_epoch(claim).record, record);
+  EXPECT_TRUE(store->commit_record({claim, record}, "new"));
+  EXPECT_FALSE(store->commit_record({claim, record}, "delayed"));
+  EXPECT_EQ(connect_etcd(config, "run", {url}, tls)->claim_epoch(claim).record, "new");
+}
+
+TEST_F(Etcd, ACommitStoresOnlyWhatHasChanged) {
+  const MetadataStore::Claim claim{1, "first"};
+  std::mt19937_64 generator(47);
+  std::string record;
+  while (record.size() < 60'000) record += std::to_string(generator());
+  std::string previous;
+  for (int commit = 0; commit < 300; ++commit) {
+    record = std::to_string(generator()) + record.substr(0, 60'000);  // The list of checkpoints moves on.
+    ASSERT_TRUE(store->commit_record({claim, std::exchange(previous, record)}, record));
+    if (commit % 50 != 0) continue;
+    EXPECT_EQ(connect_etcd(config, "run", {url}, tls)->claim_epoch(claim).record, record);
+  }
+  ASSERT_TRUE(post_request("maintenance/defragment", nlohmann::json::object()).is_object());  // It writes its batch.
+  EXPECT_LT(std::stoul(post_request("maintenance/status", nlohmann::json::object()).at("dbSize").get<std::string>()),
+            300 * 60'000 / 10);
 }
 
 TEST_F(Etcd, RefusesClientsWithoutTheSecret) {
@@ -179,6 +219,90 @@ TEST(SiteEtcd, LogsInAsTheUserOfEtcdctl) {
   const RunResult result = run_with_site_etcd("--bcrypt-cost=4", "10", requests);
   unsetenv("ETCDCTL_USER");
   EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST(SiteEtcd, AcceptsAClientCertificateWithACommonName) {
+  const TemporaryDirectory directory;
+  const std::string host = get_private_loopback_prefix() + "1";
+  const std::string url = "https://" + host + ":7410";
+  const auto run_script = [&](const std::string& script) {
+    return run_command({"bash", "-ec", script, "bash", host}, default_timeout, directory.get_path()).exit_status;
+  };
+  ASSERT_EQ(
+      run_script(
+          R"(create() { openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout $1.key -out $1.pem -subj "${@:2}"; }
+    create authority /CN=authority
+    signed=(-CA authority.pem -CAkey authority.key -addext subjectAltName=IP:$1 -addext basicConstraints=CA:FALSE)
+    create server /O=site "${signed[@]}"; create client /CN=root "${signed[@]}")"),
+      0);
+  const BackgroundCommand etcd(
+      {"etcd", "--bcrypt-cost=4", "--data-dir=data", "--listen-client-urls", url, "--advertise-client-urls", url,
+       "--listen-peer-urls", "http://" + host + ":7411", "--client-cert-auth", "--trusted-ca-file=authority.pem",
+       "--cert-file=server.pem", "--key-file=server.key"},
+      directory.get_path());
+  wait_until([&] { return etcd.read_standard_error().find("ready to serve") != std::string::npos; });
+  ASSERT_EQ(run_script(R"(host=$1
+    post() { curl --noproxy '*' --fail --retry 20 --retry-all-errors --cacert authority.pem --cert server.pem --key server.key --data "$2" https://$host:7410/v3/auth/$1; }
+    post user/add '{"name": "root", "password": "example"}'; post user/grant '{"user": "root", "role": "root"}'; post enable '{}')"),
+            0);
+  const auto run_with_login = [&](const std::string& login, const std::string& start_option) {
+    return run_command({"env", login, get_program_path("reprise"), "run", "--workers=1", "--run-directory=run",
+                        start_option, "--etcd-endpoints", url, "--etcd-ca-file=authority.pem",
+                        "--etcd-cert-file=client.pem", "--etcd-key-file=client.key", "--", step_program, "10"},
+                       default_timeout, directory.get_path());
+  };
+  for (const auto& [login, start_option] :
+       {std::pair("-uETCDCTL_USER", "--overwrite"), std::pair("ETCDCTL_USER=root:example", "--resume")}) {
+    const CommandResult result = run_with_login(login, start_option);
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+  EXPECT_THAT(run_with_login("ETCDCTL_USER=root:wrong", "--overwrite").standard_error,
+              HasSubstr("authentication failed"));
+}
+
+TEST(SiteEtcd, NeitherAnOverloadNorOneRefusalAfterAnOutageEndsTheRun) {
+  const TemporaryDirectory directory;
+  const std::string host = get_private_loopback_prefix() + "1";
+  const std::string url = "http://" + host + ":7410";
+  const BackgroundCommand etcd({"etcd", "--data-dir", directory / "data", "--listen-client-urls", url,
+                                "--advertise-client-urls", url, "--listen-peer-urls", "http://" + host + ":7411"});
+  // The third and later requests meet 3 s of overload, and then one expired token.
+  const BackgroundCommand proxy({"python3", "-c", R"(
+import http.client, http.server, sys, time
+class Handler(http.server.BaseHTTPRequestHandler):
+    request_count, outage_end, has_refused = 0, None, False
+    def do_POST(self):
+        request = self.rfile.read(int(self.headers["Content-Length"]))
+        Handler.request_count += 1
+        if Handler.request_count == 3:
+            Handler.outage_end = time.monotonic() + 3
+        if Handler.outage_end and time.monotonic() < Handler.outage_end:
+            status, body = 429, b'{"code": 8, "message": "etcdserver: too many requests"}'
+        elif Handler.outage_end and not Handler.has_refused:
+            status, body, Handler.has_refused = 401, b'{"code": 16, "message": "etcdserver: invalid auth token"}', True
+            print("refused", flush=True)
+        else:
+            connection = http.client.HTTPConnection(sys.argv[1], 7410)
+            connection.request("POST", self.path, request)
+            response = connection.getresponse()
+            status, body = response.status, response.read()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+server = http.server.HTTPServer((sys.argv[1], 7412), Handler)
+print("listening", flush=True)
+server.serve_forever())",
+                                 host});
+  wait_until([&] {
+    return etcd.read_standard_error().find("ready to serve") != std::string::npos &&
+           !proxy.read_standard_output().empty();
+  });
+  const RunResult result = run_reprise({"--workers", "1", "--failure-timeout", "2", "--etcd-endpoints",
+                                        "http://" + host + ":7412", "--checkpoint-interval", "0.1"},
+                                       {step_program, "200"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(proxy.read_standard_output(), HasSubstr("refused"));
 }
 
 TEST(SiteEtcd, RunFailsWithTheErrorOfEtcd) {

@@ -54,6 +54,13 @@ TEST_F(Mpirun, TwoRunsShareTheHostsWithoutASharedFile) {
   EXPECT_EQ(run_command({reprise, "explain", "--run-directory", get_disk("wave1") / "a"}).exit_status, 0);
 }
 
+TEST_F(Mpirun, ALibraryThatCallsMpiInitIsASingleProcess) {
+  const auto result = run_command(create_command({}, {"--run-directory", run_directory},
+                                                 {"env", "TMPDIR=" + local_directory.string(), mpi_library_program}));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "6 processes in 6 tasks\n");
+}
+
 TEST_F(Mpirun, SurvivesALostProcess) {
   BackgroundCommand run(create_command(
       {"--enable-recovery"}, {"--run-directory", run_directory, "--checkpoint-interval=0.2"}, {step_program, "1500"}));

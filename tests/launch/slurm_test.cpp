@@ -23,20 +23,15 @@ class Slurm : public ClusterTest {
   }
 
   /// Submits the example script as job 1.
-  void submit_job(const Arguments& options, const Arguments& program_arguments) const {
-    const Arguments command{"env",
-                            "PATH=" + get_program_path("") + ":/usr/bin:/bin",
-                            "sbatch",
-                            "--nodes=3",
-                            "--output=" + output_path,
-                            "--error=" + error_path,
-                            fs::path(REPRISE_SOURCE_DIRECTORY) / "examples/slurm/reprise.sbatch",
-                            run_directory,
-                            "--workers=1",
-                            "--option=may_spin=false",
-                            "--report=" + report_path};
+  void submit_job(const Arguments& options, const Arguments& program_arguments,
+                  const Arguments& allocation = {"--nodes=3"}) const {
+    const Arguments command{"env", "PATH=" + get_program_path("") + ":/usr/bin:/bin", "sbatch",
+                            "--output=" + output_path, "--error=" + error_path};
+    const Arguments script{fs::path(REPRISE_SOURCE_DIRECTORY) / "examples/slurm/reprise.sbatch", run_directory,
+                           "--workers=1", "--option=may_spin=false", "--report=" + report_path};
     const auto result =
-        run_command(concatenate(concatenate(command, options), concatenate({"--", step_program}, program_arguments)));
+        run_command(concatenate(concatenate(concatenate(concatenate(command, allocation), script), options),
+                                concatenate({"--", step_program}, program_arguments)));
     ASSERT_EQ(result.standard_output, "Submitted batch job 1\n") << result;
     wait_until([&] { return fs::exists(output_path) && read_file(output_path).find("step 50 ") != std::string::npos; });
   }
@@ -161,6 +156,75 @@ TEST_F(Slurm, EachStepGetsAllCoresDespiteCpusPerTask) {
   const auto result = run_command(create_command(allocation, "run", {"--run-directory", run_directory},
                                                  {"sh", "-c", "scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID"}));
   EXPECT_THAT(result.standard_output, HasSubstr("CPUs=4")) << result;
+}
+
+TEST_F(Slurm, ALibraryThatCallsMpiInitIsASingleProcess) {
+  const Arguments program{"env", "TMPDIR=" + local_directory.string(), mpi_library_program};  // For Open MPI's files.
+  for (const auto& [wrapper, subcommand] : {std::pair(Arguments{"salloc", "--nodes=4"}, "run"),
+                                            std::pair(Arguments{"srun", "--nodes=3", "--mpi=pmix"}, "node")}) {
+    const auto result =
+        run_command(create_command(wrapper, subcommand, {"--overwrite", "--run-directory", run_directory}, program));
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.standard_output, "6 processes in 6 tasks\n");
+  }
+}
+
+TEST_F(Slurm, ManyHostsShareOneStepThatSurvivesTheLossOfOne) {
+  submit_job({"--checkpoint-interval=0.2"}, {"2000"}, {"--nodes=4"});
+  wait_for_status(run_directory, has_checkpoint);
+  const auto list_steps = [] {
+    return run_command({"squeue", "--steps", "--noheader", "--format=%j %N"}).standard_output;
+  };
+  EXPECT_THAT(list_steps(), HasSubstr("reprise wave[1-4]\n"));
+  crash_host("wave3");
+  run_command({"scontrol", "update", "NodeName=wave3", "State=DOWN", "Reason=test"});
+  wait_until([&] { return read_status(run_directory)["state"] == "finished"; });
+  EXPECT_EQ(read_file(output_path), get_expected_output("2000")) << read_file(error_path);
+  for (const char* host : {"wave1", "wave2", "wave4"})
+    EXPECT_THAT(read_file(error_path), ::testing::Not(HasSubstr(std::string(host) + "); reconnecting")));
+}
+
+TEST_F(Slurm, AHeterogeneousJobUsesAllComponentsAndIsRequeuedWithoutItsBatchHost) {
+  submit_job({}, {"100000"}, {"--nodes=1", ":", "--nodes=2", "--exclusive", "--no-kill"});
+  EXPECT_EQ(read_status(run_directory)["nodes"].size(), 3) << read_file(error_path);
+  crash_host("wave1");
+  run_command({"scontrol", "update", "NodeName=wave1", "State=DOWN", "Reason=test"});
+  EXPECT_EQ(wait_for_job_state({"PENDING"}), "PENDING");
+}
+
+class SlurmWithSiteSettings : public Slurm {
+ protected:
+  void SetUp() override {
+    ClusterTest::SetUp();  // NOLINT(bugprone-parent-virtual-call)
+    if (IsSkipped()) return;
+    write_file(directory / "gres.conf", "Name=gpu File=/dev/null\n");
+    start_slurm(R"(GresTypes=gpu
+NodeName=wave[1-4] CPUs=4 Gres=gpu:1
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
+PartitionName=DEFAULT GraceTime=600)");
+  }
+};
+
+TEST_F(SlurmWithSiteSettings, AJobWithGpusIsRequeuedAfterPreemptionWithAGraceTime) {
+  submit_job({}, {"100000"}, {"--nodes=4", "--gpus=4"});
+  run_command({"sbatch", "--partition=urgent", "--nodes=4", "--exclusive", "--output=/dev/null", "--wrap=sleep 1000"});
+  EXPECT_EQ(wait_for_job_state({"PENDING"}), "PENDING") << read_file(error_path);
+  EXPECT_GT(read_status(run_directory)["last_acknowledged_position"], 0);
+}
+
+TEST_F(SlurmWithSiteSettings, TheWatchersWorkWithoutTheSubmittersEnvironment) {
+  std::string script = read_file(fs::path(REPRISE_SOURCE_DIRECTORY) / "examples/slurm/reprise.sbatch");
+  script.insert(script.find("set -u"), "export PATH=" + get_program_path("") +
+                                           ":/usr/bin:/bin SLURM_CONF=" + std::getenv("SLURM_CONF") + '\n');
+  write_file(shared_directory / "job", script);
+  run_command({"sbatch", "--export=NONE", "--nodes=3", "--gpus=3", "--output=" + output_path, shared_directory / "job",
+               run_directory, "--workers=1", "--option=may_spin=false", "--", step_program, "100000"});
+  wait_for_status(run_directory, has_checkpoint);
+  crash_host("wave1");
+  run_command({"scontrol", "update", "NodeName=wave1", "State=DOWN", "Reason=test"});
+  EXPECT_EQ(wait_for_job_state({"PENDING"}), "PENDING") << read_file(output_path);
 }
 
 class SlurmWithAliases : public Slurm {

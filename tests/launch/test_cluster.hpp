@@ -10,6 +10,8 @@
 
 namespace reprise::testing {
 
+inline constexpr const char* mpi_library_program = REPRISE_BINARY_DIRECTORY "/test-bin/mpi_library_program";
+
 /// The test process becomes the login host of a private network. Every host has its own address, name, processes and
 /// `local_directory`; all other files are shared. The daemons end with the test process, however it ends.
 class ClusterTest : public ::testing::Test {

@@ -82,8 +82,9 @@ ChildProcess::ChildProcess(Options options) : referenced_file_(options.reference
     const std::string_view name(*entry, std::strcspn(*entry, "=") + 1);
     if (std::ranges::any_of(options.added_variables, [&](const std::string& added) { return added.starts_with(name); }))
       continue;
-    const auto& prefix = options.removed_variable_prefix;
-    if (prefix.empty() || !std::string_view(*entry).starts_with(prefix)) variables.emplace_back(*entry);
+    if (std::ranges::none_of(options.removed_variable_prefixes,
+                             [&](const std::string& prefix) { return name.starts_with(prefix); }))
+      variables.emplace_back(*entry);
   }
   auto argument_pointers = get_pointers(options.arguments);
   auto variable_pointers = get_pointers(variables);

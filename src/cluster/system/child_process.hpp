@@ -32,7 +32,7 @@ class ChildProcess {
     std::vector<std::string> arguments;
     std::vector<std::pair<int, int>> descriptors;  ///< Pairs of a descriptor here and its number in the child.
     std::vector<std::string> added_variables;      ///< NAME=VALUE.
-    std::string removed_variable_prefix;
+    std::vector<std::string> removed_variable_prefixes;
     int parent_death_signal = SIGKILL;  ///< Sent when the creating thread ends.
     bool is_sigterm_ignored = false;
     Duration timer_slack{};    ///< How late the kernel may end the child's timeouts; 0 for the default.

@@ -14,7 +14,10 @@ std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service
 std::unique_ptr<MetadataStore> connect_etcd(const AgentConfig& config, const std::string& run_id,
                                             const std::vector<std::string>& urls, const TlsFiles& tls);
 
-/// Starts the etcd on PATH, which accepts only clients and peers with a certificate of `tls.authority`.
+/// The one on PATH, or else the one beside this program, as in a conda environment that is not activated.
+std::optional<std::string> find_etcd_executable();
+
+/// Starts that etcd, which accepts only clients and peers with a certificate of `tls.authority`.
 std::unique_ptr<MetadataStoreProcess> start_etcd(const AgentConfig& config, const MetadataStoreMember& member,
                                                  const std::vector<MetadataStoreMember>& members, const TlsFiles& tls);
 

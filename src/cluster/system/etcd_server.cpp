@@ -56,9 +56,9 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Metad
 std::pair<int, int> query_version(Duration timeout) {
   auto [input, output] = create_pipe();
   ChildProcess::Options options;
-  options.arguments = {"etcd", "--version"};
+  options.arguments = {find_etcd_executable().value_or("etcd"), "--version"};
   options.descriptors = {{output.get(), STDOUT_FILENO}, {output.get(), STDERR_FILENO}};
-  options.removed_variable_prefix = "ETCD_";
+  options.removed_variable_prefixes = {"ETCD_"};
   const ChildProcess process(std::move(options));
   output = Descriptor();
   pollfd source{input.get(), POLLIN, 0};
@@ -167,7 +167,8 @@ class EtcdProcess final : public MetadataStoreProcess {
     options.arguments = std::move(arguments);
     options.arguments.push_back("--data-dir=" + data_directory_.string());
     options.descriptors = {{null_device.get(), STDIN_FILENO}, {log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}};
-    options.removed_variable_prefix = "ETCD_";
+    options.executable = find_etcd_executable().value_or("");
+    options.removed_variable_prefixes = {"ETCD_"};
     options.added_variables = create_variables(config);
     // Go's monitor thread sleeps for 20 us at a time after each event, and each wake-up preempts a worker.
     options.timer_slack = std::chrono::milliseconds(5);
@@ -210,6 +211,12 @@ class EtcdProcess final : public MetadataStoreProcess {
 
 std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service) {
   return "https://" + format_address(config.get_address(node, service));
+}
+
+std::optional<std::string> find_etcd_executable() {
+  std::error_code error;
+  const std::optional<std::string> path = find_executable("etcd");
+  return path ? path : find_executable(std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("etcd"));
 }
 
 Path get_tls_directory(const Path& node_directory) { return node_directory / "tls"; }

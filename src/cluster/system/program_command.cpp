@@ -17,6 +17,31 @@ Path get_pinned_code_directory(const AgentConfig& agent) {
   return weakly_canonical(Path(agent.directory).parent_path()) / pinned_code_directory_name;
 }
 
+/// Makes MPI_Init start a single process. Otherwise it would look for the other ranks of the node's mpirun or srun.
+void isolate_from_mpi_launcher(ChildProcess::Options& options) {
+  options.removed_variable_prefixes = {"PMI_",
+                                       "PMIX_ID=",
+                                       "PMIX_NAMESPACE=",
+                                       "PMIX_RANK=",
+                                       "PMIX_SERVER_",
+                                       "PMIX_DSTORE_",
+                                       "PMIX_GDS_MODULE=",
+                                       "OMPI_MCA_orte_",
+                                       "OMPI_MCA_ess=",
+                                       "OMPI_MCA_ess_base_",
+                                       "OMPI_MCA_pmix=",
+                                       "OMPI_APP_CTX_NUM_PROCS=",
+                                       "OMPI_NUM_APP_CTX=",
+                                       "OMPI_FIRST_RANKS=",
+                                       "PRTE_LAUNCHED=",
+                                       "HYDI_CONTROL_FD=",
+                                       "I_MPI_PMI_LIBRARY="};
+  // Open MPI 4 detects srun by this older name of SLURM_JOB_NODELIST. Unless it is isolated, it starts a daemon.
+  if (std::getenv("SLURM_STEP_ID") != nullptr) options.removed_variable_prefixes.emplace_back("SLURM_NODELIST=");
+  if (std::getenv("OMPI_MCA_ess_singleton_isolated") == nullptr)
+    options.added_variables.emplace_back("OMPI_MCA_ess_singleton_isolated=1");
+}
+
 }  // namespace
 
 ChildProcess::Options prepare_program_command(const AgentConfig& agent, const std::vector<std::string>& command,
@@ -38,6 +63,7 @@ ChildProcess::Options prepare_program_command(const AgentConfig& agent, const st
   // OpenMP would bind the main thread to one core, and all workers would inherit that.
   options.added_variables.insert(options.added_variables.end(),
                                  {fmt::format("OMP_NUM_THREADS={}", agent.task_thread_count), "OMP_PROC_BIND=false"});
+  isolate_from_mpi_launcher(options);
   if (agent.should_wait_for_debugger) options.added_variables.push_back(fmt::format("{}=1", debugger_variable));
   std::vector<const char*> tunables;
   if (config.is_math_portable && !is_math_portable()) tunables.push_back(portable_math_tunable);
