@@ -19,8 +19,12 @@ namespace {
 /// More than the creations of fields that can be in flight.
 constexpr std::size_t max_creation_count = 1 << 16;
 
-/// Uses integer operations, which vectorize and raise no floating-point exception.
+/// Uses integer operations, which vectorize and raise no floating-point exception. The selection of a clone would crash
+/// under ThreadSanitizer, which is not yet initialized.
 template <class Float>
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
 bool has_non_finite_scalar(std::span<const std::byte> bytes) {
   using Word = std::conditional_t<sizeof(Float) == 4, std::uint32_t, std::uint64_t>;
   constexpr auto exponent_mask = std::bit_cast<Word>(std::numeric_limits<Float>::infinity());
