@@ -42,6 +42,7 @@ if(REPRISE_SANITIZERS)
   add_link_options(-fsanitize=${REPRISE_SANITIZERS})
 endif()
 
+include(cmake/dependencies.cmake)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)

@@ -19,7 +19,7 @@ BUG_HARNESS_FILES = $(call list_files,tests/bugs/check.py 'tests/bugs/harness/*.
 .PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain test-numpy test-newest repeat
 .PHONY: build-release build-asan build-tsan test-packages
 .PHONY: lint lint-includes lint-format lint-shell lint-python lint-types lint-harness lint-scripts lint-tidy lint-packages
-.PHONY: format clean
+.PHONY: conda-package format clean
 
 build: TARGETS = all
 demo-programs: TARGETS = reprise_cli coastal
@@ -30,6 +30,9 @@ build demo-programs:
 
 demo: demo-programs
 	scripts/run-demo.sh build
+
+conda-package:
+	scripts/build-conda-package.sh
 
 # The stages run at the same time, and a failure ends only those that depend on it.
 test: test-packages

@@ -19,6 +19,14 @@ install(CODE "set(source_directory [[${PROJECT_SOURCE_DIR}]])\nset(destination [
 install(SCRIPT cmake/install_documentation.cmake)
 install(PROGRAMS examples/slurm/reprise.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/reprise)
 
+# What `cmake --install` needs.
+add_custom_target(reprise_installed)
+foreach(target reprise reprise-files reprise_cli coastal reprise-bench reprise_python_module reprise_python)
+  if(TARGET ${target})
+    add_dependencies(reprise_installed ${target})
+  endif()
+endforeach()
+
 # A project that includes Reprise through FetchContent builds only the first of these.
 foreach(program reprise_cli coastal reprise-bench)
   if(TARGET ${program})

@@ -18,7 +18,8 @@
 #include "../c/process_exit.hpp"
 #include "reprise/shared_runtime.hpp"
 
-extern "C" [[gnu::visibility("hidden")]] void* __dso_handle;  // NOLINT(*-identifier-naming,*-reserved-identifier)
+// The compiler declares the name __dso_handle itself, with another linkage, if a header has a static object.
+[[gnu::visibility("hidden")]] extern void* reprise_dso_handle __asm__("__dso_handle");
 
 namespace reprise::python {
 namespace {
@@ -172,7 +173,7 @@ extern "C" [[gnu::visibility("default")]] int reprise_register_exit_handler(Regi
   auto* handler = new (std::nothrow) ExitHandler{function, argument};
   const int result = handler != nullptr ? register_with_libc(call_or_postpone_handler, handler, library) : -1;
   // Whichever thread calls exit(), this precedes the handler.
-  return result != 0 ? result : register_with_libc(begin_exit, nullptr, &__dso_handle);
+  return result != 0 ? result : register_with_libc(begin_exit, nullptr, &reprise_dso_handle);
 }
 
 // NOLINTNEXTLINE(*-identifier-naming,*-reserved-identifier)

@@ -126,6 +126,23 @@ cmake -G Ninja -B c -DLANGUAGE=C -DFILE=overrun.c)sh");
   EXPECT_THAT(run_script("ninja -C fortran -t commands model | tail -n 1"), HasSubstr("libreprise.so"));
 }
 
+TEST_F(InstalledPackage, OneMessageNamesAllMissingPackages) {
+  EXPECT_THAT(
+      run_script(R"(mkdir modules; cp $(pkg-config --path zlib libzstd libxxhash) modules
+    PKG_CONFIG_LIBDIR=$PWD/modules cmake -G Ninja -S "$source" -B build -DCMAKE_DISABLE_FIND_PACKAGE_fmt=ON 2>&1 && exit 1
+    true)"),
+      AllOf(HasSubstr(
+                "apt-get install libfmt-dev libcpp-httplib-dev libblosc-dev libdw-dev libnghttp2-dev libnetcdf-dev\n"),
+            HasSubstr("conda-forge fmt cpp-httplib blosc elfutils libnghttp2 libnetcdf\n")));
+}
+
+TEST_F(InstalledPackage, FindsAnEtcdBesideTheCommand) {
+  EXPECT_THAT(
+      run_script(
+          R"sh(ln -s "$(command -v etcd)" prefix/bin; PATH=$PWD/none prefix/bin/reprise run --nodes 2 -- prefix/bin/coastal --steps 20)sh"),
+      HasSubstr("checksum"));
+}
+
 TEST_F(InstalledPackage, DebianPackageDeclaresItsDependenciesAndRuns) {
   run_script(R"(rm -r prefix; cpack --config "$build/CPackConfig.cmake" -B .; dpkg-deb --extract reprise_*.deb root)");
   EXPECT_THAT(run_script("dpkg-deb --field reprise_*.deb Depends"),
