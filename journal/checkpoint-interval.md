@@ -45,3 +45,8 @@ migration moved half of the tiles. A cost of at least 0.2 ms for each node now d
 
 On 200 machines the interval was then 8 to 10 s, and a pause cost up to 12 s. The targets for the cost and for the loss conflict there, and the sum of both is flat
 between 6 and 10 s. So the interval stays at 6.4 s until that would cost 5%.
+
+## Large state and frequent failures
+
+**Questions for separate machines.** The development machine has five runnable threads for each core, so it gives no times. Where does a
+one-core machine spend a checkpoint's CPU time, and rank 0's that of a delivery? What do R3 and R4 lose with the schedule below?

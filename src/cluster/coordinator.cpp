@@ -62,6 +62,8 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (message == nullptr) return;
   if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(request->record);
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
+  if (const auto* report = std::get_if<NodeReport>(message); schedule_ && report != nullptr)
+    schedule_->add_progress(node_.get_time(), report->task_position);
   if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
   if (schedule_ && std::holds_alternative<CommitRequest>(*message)) schedule_->handle_commit_request(node_.get_time());
   node_.state.task_position = program_.get_node_report().task_position;
@@ -79,9 +81,6 @@ void Coordinator::handle_tick() {
   const SubtreeState total = member_.aggregate_subtree();
   node_.host.emit_event(
       Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress, total.load_percents});
-  if (schedule_ && !handover_cause_ &&
-      schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
-    program_.request_checkpoint();
   update_lagging_spares();
 }
 
@@ -257,9 +256,13 @@ void Coordinator::process_events() {
     is_recovering_ = false;
     announce_restore();
     if (!schedule_ && node_.config.is_checkpoint_interval_adaptive)
-      schedule_.emplace(node_.get_time(), node_.failure_interval, member_.get_active_nodes().size());
+      schedule_.emplace(node_.get_time(), node_.failure_interval, member_.get_active_nodes().size(),
+                        state_.checkpoint.has_value());
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
+  if (schedule_ && !handover_cause_ &&
+      schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
+    program_.request_checkpoint();
   if (progress.is_all_standing_by) return hand_over();
   if (!state_.is_stopping && is_stop_requested(progress.terminating_count)) {
     node_.log("received SIGTERM; stopping after a final checkpoint");

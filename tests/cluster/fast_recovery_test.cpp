@@ -93,6 +93,48 @@ TEST(CheckpointSchedule, FollowsAStepInTheCost) {
   }
 }
 
+TEST(CheckpointSchedule, CompletesCheckpointsBetweenFailuresWhateverTheirCost) {
+  CheckpointSchedule schedule(0s, 3s);
+  EXPECT_FALSE(schedule.take_request(700ms, 500ms));
+  EXPECT_TRUE(schedule.take_request(800ms, 500ms));
+}
+
+/// Runs a program of 1,000 tasks per second, with checkpoints that take 4 s and stall it for `lost_time`. The first
+/// takes 4 times as long. Returns the times of the requests.
+std::vector<Duration> list_request_times(Duration cpu_time, Duration lost_time, std::size_t request_count) {
+  constexpr Duration report_interval = 250ms;
+  CheckpointSchedule schedule(0s, std::nullopt, 4, false);
+  std::vector<Duration> request_times;
+  std::uint64_t task_position = 0;
+  for (Duration time = 0s; request_times.size() < request_count; time += report_interval) {
+    const Duration age = request_times.empty() ? Duration(1h) : time - request_times.back();
+    const int factor = request_times.size() == 1 ? 4 : 1;
+    if (age > factor * lost_time) task_position += report_interval / 1ms;
+    schedule.add_progress(time, task_position);
+    if (age == factor * 4s) {
+      schedule.handle_commit_request(time);
+      schedule.handle_acknowledgement();
+    }
+    if (!schedule.take_request(time, cpu_time)) continue;
+    request_times.push_back(time);
+    schedule.handle_snapshot_end(time);
+  }
+  return request_times;
+}
+
+TEST(CheckpointSchedule, ProtectsLargeStateBeforeItsCostIsMeasured) {
+  EXPECT_THAT(list_request_times(3s, 1s, 2), testing::ElementsAre(20s, 44s));
+}
+
+TEST(CheckpointSchedule, FollowsTheMeasuredLossWithinTheBoundsOfTheCpuTime) {
+  for (const auto& [lost_time, min_interval, max_interval] :
+       {std::tuple{0ms, 14s, 14s}, {1500ms, 30s, 33s}, {4000ms, 70s, 70s}}) {
+    const std::vector<Duration> times = list_request_times(700ms, lost_time, 30);
+    EXPECT_THAT(times[29] - times[28], testing::AllOf(testing::Ge(min_interval), testing::Le(max_interval)))
+        << lost_time.count() << " ms";
+  }
+}
+
 TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {
   CheckpointCostMeter meter(50);
   EXPECT_GT(meter.get_cost(128 << 20), 500ms);
