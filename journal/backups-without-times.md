@@ -1,7 +1,7 @@
 # A copy without times must have all its outputs
 
 **Problem.** A resume accepts a missing output, since users archive them. It told an early backup from an archived case by the
-[time of the directory](bug-exits-backup-advice-omits-outputs.md), which `cp -r` loses. restores-live-backup-without-times ended with status 0
+[time of the directory](bugs-copies-and-backups.md#the-check-of-a-backup-missed-outputs-and-refused-a-directory-that-was-no-backup), which `cp -r` loses. restores-live-backup-without-times ended with status 0
 and without 2 of its 6 outputs. An empty directory and the outputs of `coordinator` were not checked at all.
 
 | Option | Result |

@@ -16,7 +16,7 @@ call site, no destructors to release futures, and no way to clear the padding of
 - **Call sites come from the return address and the DWARF line table.** Macros would force the preprocessor on every
   Fortran file. The first test run gave one line for six different launches: GCC had merged identical calls. The package
   now exports `-fno-crossjumping -fno-tree-tail-merge` for Fortran. A call other than a launch that is the last statement
-  of a procedure was attributed to its caller until [a later fix](bug-fortran-tail-call-names-caller.md).
+  of a procedure was attributed to its caller until [a later fix](bugs-fortran-arguments.md#a-call-in-the-last-statement-of-a-fortran-procedure-gets-its-callers-call-site).
 - **Strides are handled in C++.** The plan was to rely on `CONTIGUOUS`, but a probe showed that gfortran 12 passes
   `cells%depth` unpacked despite it, which would have read the wrong values.
 - **The runtime finishes in a thread-local destructor**, because `exit` runs those before it destroys the static objects

@@ -10,7 +10,7 @@ worker and default checkpoints. All checksums were equal.
 | The same with `--task-us 0:0` and 1,000 steps, 4 nodes | 54.6, 54.8, 54.5 | 49.3, 53.6, 53.0 | 0.97; every run is slower |
 
 The cause of the last row was not isolated. Nothing was measured on separate machines. The costs of single fixes, such as those of writes
-outside tasks, are in their `bug-*.md` files.
+outside tasks, are in their `bugs-*.md` files.
 
 ## With the later fixes
 

@@ -22,4 +22,4 @@ bindings-fortran-cached-text, -cached-text-lengths and -loop-state-substring fai
   bindings-fortran-real-part-of-component showed that.
 - Loop state is only an optimization, so ignoring the call is exact and refuses no program. An array of texts has the right element size in every version.
 
-**Remainder.** With gfortran 12, see bug-launches-fortran-text-lengths.md for short substrings of the kind 4.
+**Remainder.** With gfortran 12, see bugs-fortran-arguments.md#a-text-of-the-kind-4-keeps-a-stale-cached-object-and-an-absent-text-stops-the-run for short substrings of the kind 4.

@@ -2,7 +2,7 @@
 
 Cases: inputs-*, limits-recovery-lists-added-file, and for changes that must stop nothing, limits-recovery-accepts-expected-files and core-recovery-accepts-own-changes.
 
-**Problem.** The [log of inputs](bug-core-recovery-reads-edited-input.md) had only reads, and the failed look-ups of regular files that preceded a printed line.
+**Problem.** The [log of inputs](bugs-changed-inputs.md#a-recovery-read-an-edited-input-that-no-checkpoint-had-yet) had only reads, and the failed look-ups of regular files that preceded a printed line.
 On the commit before this entry, five of the six `inputs-*` cases gave mixed values with status 0. A replaced store was already refused.
 
 **Decision.** The log has everything that code learns about an original, in tasks too: look-ups with either result, the targets of followed links, and listings.

@@ -1,6 +1,6 @@
 # The core's remaining leads, and a second reading of weakened tests
 
-By a model that wrote none of the tests below. [bug-leads-of-the-core.md](bug-leads-of-the-core.md) has the leads that were fixed earlier.
+By a model that wrote none of the tests below. [bugs-leads.md#small-bugs-that-testers-found-by-reading](bugs-leads.md#small-bugs-that-testers-found-by-reading) has the leads that were fixed earlier.
 
 ## The simulator's schedule `spare` with `--migrations`
 
@@ -43,7 +43,7 @@ fsync of standard output, which precedes the announcement of the count. In the o
 
 | Lead | State |
 | --- | --- |
-| The repair report exceeds a frame; tile counts grow; `launch_at` with 2^32 tiles; conditional releases; a lossy coordinator; a wrapper continues after a stop; a stale count of lines; a deposed outcome; a restarted agent never exits; exit status 2; SIGXFSZ; large futures; a quota on private copies | Each has a `bug-*.md` |
+| The repair report exceeds a frame; tile counts grow; `launch_at` with 2^32 tiles; conditional releases; a lossy coordinator; a wrapper continues after a stop; a stale count of lines; a deposed outcome; a restarted agent never exits; exit status 2; SIGXFSZ; large futures; a quota on private copies | Each has a `bugs-*.md` |
 | The local launcher does not restart an agent that exits while it holds an outcome, which is later withdrawn | True by reading, and not reproduced. A withdrawal needs a new epoch, so the run has a quorum |
 | SIGTERM to the one machine with all active nodes stops a run that has enough spares; a rejoining node's options are not compared | Untried |
 | `abort()` in a task on another rank; a field name that is not UTF-8 | Refuted. The first ends the run within 2 s, and a run with the second recovers and finishes |

@@ -32,7 +32,7 @@ There were two causes.
 - The working directory, the umask, the environment and children are compared at each call, and forbid only that mark.
 
 A mark of 0.4.0 has no declarations. If its log is already discarded, such a run still resumes through `skipped_position`, with the
-old bugs; no information exists to do better. See [bug-released-loop-jumps.md](bug-released-loop-jumps.md).
+old bugs; no information exists to do better. See [bugs-loop-state-jumps.md#a-run-that-040-had-started-jumped-over-iterations-that-use-files](bugs-loop-state-jumps.md#a-run-that-040-had-started-jumped-over-iterations-that-use-files).
 
 ## Wrong guesses
 

@@ -5,7 +5,7 @@ the run succeeded with an empty or unreadable file. Three cases showed that: Net
 
 | Option | Result |
 | --- | --- |
-| Flush each known buffer ([0.5.0](bug-connectors-unclosed-output-published-empty.md)) | About 170 lines, on private symbols of glibc and the layout of `std::filebuf`. It caused [a race](bug-delivery-flush-races-with-next-task.md) and a deadlock, and missed those three cases |
+| Flush each known buffer ([0.5.0](bugs-open-and-staged-outputs.md#an-output-that-its-task-had-not-closed-lacked-its-data)) | About 170 lines, on private symbols of glibc and the layout of `std::filebuf`. It caused [a race](bugs-open-and-staged-outputs.md#the-flush-of-an-open-stdofstream-raced-with-the-next-task) and a deadlock, and missed those three cases |
 | Flush only C streams, and stop otherwise | A stream does not show that no library buffers above it, as `std::ofstream` and HDF5's stdio driver do |
 | Delay the checkpoint until the file is closed | A file that stays open until the exit prevents every checkpoint |
 | A read lease on the file, which fails while any process can write it | It would also see children and mappings. But NFS has no leases, and the `fork` of another task holds the descriptor for a moment |

@@ -2,7 +2,7 @@
 
 ## The directory of the outputs
 
-Cases: limits-extension-lacks-earlier-outputs, trees-merged-directory-shares-scratch-files and those of [the aliases](bug-models-dated-directory-splits-outputs.md).
+Cases: limits-extension-lacks-earlier-outputs, trees-merged-directory-shares-scratch-files and those of [the aliases](bugs-temporary-names.md#a-directory-with-a-random-or-dated-name-differed-between-nodes-and-repeats).
 
 **Problem.** Aliases moved every process into the directory of the first rank 0. They took four corrections, and still gave an extension only its own outputs and let tasks
 read each other's scratch files.
@@ -26,7 +26,7 @@ On separate disks, what the program would have done with another machine's files
 
 | Difference | Before | Now |
 | --- | --- | --- |
-| The new machine has files where the checkpoint records none | [Notes of removals, and trial followers](bug-files-takeover-keeps-previous-job-files.md), which missed early spares, resumes and `--standby off` | A stop that names the first one. Moving them all was rejected, since a set-up that only creates the directory keeps them |
+| The new machine has files where the checkpoint records none | [Notes of removals, and trial followers](bugs-takeover-on-separate-disks.md#a-new-rank-0-did-not-clear-an-output-directory-that-the-former-rank-0-did-not-have), which missed early spares, resumes and `--standby off` | A stop that names the first one. Moving them all was rejected, since a set-up that only creates the directory keeps them |
 | The lost machine had a file that the program opens for writing | A stop only for `O_APPEND` without an earlier look-up | A stop, unless the open truncates without a failed look-up, or the former rank 0 has reported that it replaced the file |
 | The program lists a store that only the lost machine has | One member, and a stop unless the store was then removed | A stop at the listing. The names of all members of all earlier stores would have to be in each checkpoint |
 
@@ -35,7 +35,7 @@ opens a file in the same way for an append; and when an extension removes a stor
 
 ## A renamed original
 
-Case: takeovers-renamed-summary-is-replaced. Of 17 variants, 15 were exact after [the fix for renamed inputs](bug-versions-takeover-loses-renamed-input.md). In the others, the original was still
+Case: takeovers-renamed-summary-is-replaced. Of 17 variants, 15 were exact after [the fix for renamed inputs](bugs-takeover-on-separate-disks.md#a-takeover-lost-an-input-that-the-program-had-renamed). In the others, the original was still
 at its path when the new rank 0 restored a store there, or when the output stayed on another machine. It is now removed once the journal has it.
 
 A further variant lost data (takeovers-local-output-replaces-renamed-summary). Under `--output-location local`, a task overwrote its own machine's copy of the original, which only rank 0 had renamed.
