@@ -9,7 +9,6 @@
 #include "cli/run_directory.hpp"
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/program_files.hpp"
-#include "files/server/socket_file.hpp"
 
 namespace reprise::cli {
 
@@ -57,7 +56,6 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   // A killed agent has not cleaned up.
   for (const NodeId id : list_node_directories(options.run_directory))
     cluster::remove_etcd_files(get_node_directory(options.run_directory, id));
-  files::remove_socket_files();
   if (exit_status == 0) cluster::clean_up_program_files(starter.create_config(0).agent, true);
   remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);

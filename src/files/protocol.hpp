@@ -21,8 +21,7 @@
 namespace reprise::files {
 
 inline constexpr const char* preload_library_name = "libreprise-files.so";
-/// "NAMESPACE-RANDOM/proc/PID/fd/N": the server's abstract socket address, which starts with the inode of its mount
-/// namespace. The optional path at its end leads to a second socket, for a process in another network namespace.
+/// Its value is the server's abstract socket address.
 inline constexpr const char* server_variable = "REPRISE_FILE_SERVER";
 /// In the environment of a process that a task has started. Its value is the position of the task and
 /// Caller::running_positions, separated by spaces.
@@ -31,8 +30,6 @@ inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";
 /// Entries of Reprise itself have this prefix. Listings omit them.
 inline constexpr std::string_view hidden_name_prefix = ".reprise-";
-/// The path of a server's socket file continues with its address, up to the first slash.
-inline constexpr const char* socket_file_prefix = "/dev/shm/.reprise-socket-";
 
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
 
@@ -105,16 +102,13 @@ enum class Operation : std::uint8_t {
   /// predicated launch. Returns the absolute path if it has a symbolic link of the program, which may change before the
   /// task runs.
   declare_output,
-  /// A thread that may work for a task reads the environment variable that the path names, and that the program has
+  /// A task, or a thread that may work for one, reads the environment variable that the path names, and that the
+  /// program has
   /// changed at the position `value`.
   check_variable,
   /// Such a thread starts a process or writes to one. `value` is the position of the last change of a variable.
   check_child_process,
   prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
-  /// A task enters `directories[0]`, and the path is ".". Unless the reply is direct, only that task moves.
-  enter_task_directory,
-  /// Such a task at the position `value` has ended. The process must enter the directory that the reply may name.
-  release_task_directory,
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
@@ -289,7 +283,7 @@ struct Counters {
   /// By the hash_file_id() of the program's files: the latest position at which one has changed while tasks were
   /// unfinished.
   std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
-  /// A process sets this after `unserved_path`, instead of starting that program. It cannot reach the server.
+  /// A process sets this after `unserved_path`, instead of starting that program in a container.
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;
   std::atomic<bool> has_child_mappings;  ///< Then the issuing thread makes a request after the end of a child.

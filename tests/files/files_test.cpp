@@ -416,10 +416,15 @@ TEST_F(FilesTest, CallsThatCannotBeInterceptedAreRefused) {
   expect_refusal({"sh:./walk data"}, {"--overwrite"}, "passes data to fts_open");
   EXPECT_EQ(get_output({"sh:./walk /usr/share; find data", "task:./append && ./walk data && cat log"}, {"--overwrite"}),
             "data\n1");
-  wrapper = {"env", "REPRISE_FILE_SERVER=0-0"};  // As in another mount namespace.
+  wrapper = {"env", "REPRISE_FILE_SERVER=0-0"};  // As in a container with its own network.
   expect_refusal({"checkpoint:"}, {"--overwrite"}, "libreprise-files.so is not active");
   wrapper.emplace_back("REPRISE_DIRECT_PATHS=/");
   get_output({"checkpoint:"}, {"--overwrite"});
+}
+
+TEST_F(FilesTest, TheRootAsDirectPathLetsEveryNodeWrite) {
+  EXPECT_EQ(get_output({"sh:env REPRISE_DIRECT_PATHS=/ sh -c 'echo 1 >> direct'; echo 1 >> log", "checkpoint:"}), "");
+  EXPECT_EQ(run_shell("cat direct; echo; cat log"), "1\n1\n\n1\n");
 }
 
 TEST_F(FilesTest, ResumeNoticesAChangedStore) {

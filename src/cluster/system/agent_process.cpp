@@ -25,7 +25,6 @@
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
-#include "files/server/socket_file.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
@@ -224,7 +223,6 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(mutex_);
     // Direct children die with this process, but their descendants do not.
     for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
-    files::remove_socket_files();
     remove_etcd_files(config_.agent.directory);
     write_exit_marker(config_.agent);
     // On separate machines, the other nodes may go on using the temporary directories.
@@ -322,7 +320,6 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
-  files::remove_socket_files();
   // The threads of `host` run until the process ends, so no exception may destroy it.
   try {
     remove_etcd_files(config.agent.directory);

@@ -23,11 +23,7 @@ constinit std::array<CacheEntry, 512> entries{};
 /// A caller that finds it set asks the server.
 std::atomic<bool> is_locked;
 
-CacheEntry& get_entry(std::string_view path) {
-  std::size_t hash = 0;
-  for (const unsigned char character : path) hash = hash * 31 + character;
-  return entries[hash % entries.size()];
-}
+CacheEntry& get_entry(std::string_view path) { return entries[hash_text(path) % entries.size()]; }
 
 }  // namespace
 

@@ -1,5 +1,5 @@
-// The functions that change what a task inherits from its process. A task keeps the values of its launch: the server
-// records the working directory and the umask, and this file the environment.
+// The functions that change what a task inherits from its process: the environment, the umask and the working
+// directory. If a task uses one that has changed since its launch, the run restarts with synchronous launches.
 #include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/stat.h>
@@ -12,51 +12,26 @@ using namespace reprise::files;
 
 namespace {
 
-/// What the tasks before `end_position` see of one variable. The name follows it in memory.
-struct EarlierVariable {
-  EarlierVariable* older;
-  std::uint64_t end_position;
-  char* assignment;  ///< Null if the variable was not set. The C library never frees it.
-
-  char* get_name() { return reinterpret_cast<char*>(this + 1); }
-};
-
-EarlierVariable* newest_variable = nullptr;
-std::atomic<std::uint64_t> last_variable_position;  ///< The highest EarlierVariable::end_position so far.
+/// By the hash of a variable's name: the latest position at which it has changed while tasks were unfinished.
+std::array<std::atomic<std::uint64_t>, change_index_count> variable_positions;
+std::atomic<std::uint64_t> last_variable_position;  ///< Their maximum.
 pthread_mutex_t variable_mutex = PTHREAD_MUTEX_INITIALIZER;
-
-void lock_variables() { pthread_mutex_lock(&variable_mutex); }
-void unlock_variables() { pthread_mutex_unlock(&variable_mutex); }
 
 [[gnu::constructor]] void register_fork_handlers() {
   pthread_atfork(lock_variables, unlock_variables, unlock_variables);
 }
 
-std::string_view get_name(const char* assignment) { return {assignment, std::strcspn(assignment, "=")}; }
-
-char* find_assignment(std::string_view name) {
-  for (char** assignment = environ; assignment != nullptr && *assignment != nullptr; ++assignment) {
-    if (std::strncmp(*assignment, name.data(), name.size()) == 0 && (*assignment)[name.size()] == '=')
-      return *assignment;
-  }
-  return nullptr;
+/// `text` is a name or an assignment.
+std::atomic<std::uint64_t>& get_variable_position(const char* text) {
+  return variable_positions[hash_text({text, std::strcspn(text, "=")}) % variable_positions.size()];
 }
 
-/// Precedes a change of the variable that `text` starts with. The variables must be locked.
-void keep_variable(const char* text, const Caller& caller) {
-  if (text == nullptr) return;
-  const std::string_view name = get_name(text);
-  if (caller.has_unfinished_tasks()) {
-    auto* variable = static_cast<EarlierVariable*>(std::calloc(1, sizeof(EarlierVariable) + name.size() + 1));
-    if (variable == nullptr) std::abort();
-    *variable = {newest_variable, caller.position, find_assignment(name)};
-    std::memcpy(variable->get_name(), name.data(), name.size());
-    newest_variable = variable;
-    last_variable_position = caller.position;
+char* find_value(std::string_view name) {
+  for (char** assignment = environ; assignment != nullptr && *assignment != nullptr; ++assignment) {
+    if (std::strncmp(*assignment, name.data(), name.size()) == 0 && (*assignment)[name.size()] == '=')
+      return *assignment + name.size() + 1;
   }
-  EarlierVariable** link = &newest_variable;
-  while (*link != nullptr && (*link)->end_position > caller.oldest_task_position) link = &(*link)->older;
-  while (*link != nullptr) std::free(std::exchange(*link, (*link)->older));
+  return nullptr;
 }
 
 /// Returns `change()`, which changes the variable that `text` starts with, or with null all of them.
@@ -66,72 +41,34 @@ int change_variable(const char* text, const Change& change) {
   const bool is_other_thread = caller.scope == Scope::program && caller.seen_position != 0;
   if (!caller.can_wait && !is_other_thread) return change();
   if (is_other_thread) caller.position = caller.seen_position;
-  lock_variables();  // The C library may move the array that a task is reading.
-  keep_variable(text, caller);
-  for (char** assignment = environ; text == nullptr && assignment != nullptr && *assignment != nullptr; ++assignment)
-    keep_variable(*assignment, caller);
+  lock_variables();
+  if (caller.has_unfinished_tasks()) {
+    last_variable_position = caller.position;
+    if (text != nullptr) get_variable_position(text) = caller.position;
+    if (text == nullptr) std::fill(variable_positions.begin(), variable_positions.end(), caller.position);
+  }
   const int result = change();
   unlock_variables();
   return result;
 }
 
-/// For a task. Calls `read`, and then `visit` for the variables that have changed since its launch, the newest first.
-template <class Read, class Visit>
-void read_launch_variables(const Read& read, const Visit& visit) {
-  const std::uint64_t position = describe_caller().position;
-  lock_variables();
-  read();
-  for (EarlierVariable* variable = newest_variable; variable != nullptr && variable->end_position > position;
-       variable = variable->older) {
-    visit(*variable);
-  }
-  unlock_variables();
-}
-
-/// A thread that runs no task itself may work for any. Returns when all of those would get the same value of `name`.
-void check_variable(const char* name) {
-  if (last_variable_position == 0) return;
+/// The caller has read `name`, whose last change was at `position`. Any thread but the issuing one may work for a task.
+void check_variable(const char* name, std::uint64_t position) {
+  if (position == 0) return;
   const Caller caller = describe_caller();
-  const bool is_shared = caller.running_positions.first < caller.running_positions.last;
-  if (!is_shared && caller.seen_position == 0) return;
-  const PositionRange range =
-      is_shared ? caller.running_positions : PositionRange{caller.oldest_task_position, max_position};
-  std::uint64_t position = 0;
-  lock_variables();
-  for (EarlierVariable* variable = newest_variable; variable != nullptr && position == 0; variable = variable->older) {
-    if (variable->end_position <= range.last && std::strcmp(variable->get_name(), name) == 0)
-      position = variable->end_position;
-  }
-  unlock_variables();
-  if (position > range.first) const ServerCall reply(Operation::check_variable, {AT_FDCWD, name}, 0, position);
+  const auto [first_position, last_position] = caller.running_positions;
+  const std::uint64_t task_position = first_position < last_position ? first_position
+                                      : caller.seen_position != 0    ? caller.oldest_task_position
+                                                                     : caller.position;
+  if (task_position < position) const ServerCall reply(Operation::check_variable, {AT_FDCWD, name}, 0, position);
 }
 
 }  // namespace
 
-std::size_t reprise::files::count_launch_variables() {
-  constexpr std::size_t later_count = 64;  // The program may change more before copy_launch_variables().
-  std::size_t count = 0;
-  const auto count_present = [&] {
-    while (environ != nullptr && environ[count] != nullptr) ++count;
-  };
-  read_launch_variables(count_present, [&](EarlierVariable&) { ++count; });
-  return count + later_count;
-}
+void reprise::files::lock_variables() { pthread_mutex_lock(&variable_mutex); }
+void reprise::files::unlock_variables() { pthread_mutex_unlock(&variable_mutex); }
 
-std::size_t reprise::files::copy_launch_variables(const char** variables, std::size_t capacity) {
-  std::size_t count = 0;
-  const auto copy_present = [&] {
-    for (; environ != nullptr && environ[count] != nullptr && count < capacity; ++count)
-      variables[count] = environ[count];
-  };
-  read_launch_variables(copy_present, [&](EarlierVariable& variable) {
-    count = std::remove_if(variables, variables + count,
-                           [&](const char* assignment) { return get_name(assignment) == variable.get_name(); }) -
-            variables;
-    if (variable.assignment != nullptr && count < capacity) variables[count++] = variable.assignment;
-  });
-  return count;
-}
+void reprise::files::check_environment() { check_variable("environ", last_variable_position); }
 
 void reprise::files::prepare_context_change(ContextPart part) {
   if (!is_intercepting()) return;
@@ -149,17 +86,13 @@ extern "C" {
 
 // An allocator may call this while dlsym() allocates, so it does not use the C library's definition.
 char* getenv(const char* name) noexcept {
-  check_variable(name);
-  char* assignment = nullptr;
-  const auto find_present = [&] { assignment = *name != '\0' ? find_assignment(name) : nullptr; };
-  if (is_in_task()) {
-    read_launch_variables(find_present, [&](EarlierVariable& variable) {
-      if (std::strcmp(variable.get_name(), name) == 0) assignment = variable.assignment;
-    });
-  } else {
-    find_present();
-  }
-  return assignment != nullptr ? assignment + std::strlen(name) + 1 : nullptr;
+  if (*name == '\0') return nullptr;
+  const bool is_task = is_in_task();
+  if (is_task) lock_variables();
+  char* value = find_value(name);
+  if (is_task) unlock_variables();
+  check_variable(name, get_variable_position(name));
+  return value;
 }
 
 char* secure_getenv(const char* name) noexcept { return getauxval(AT_SECURE) == 0 ? getenv(name) : nullptr; }
@@ -185,7 +118,6 @@ mode_t umask(mode_t mask) noexcept {
 }
 
 int fchdir(int descriptor) noexcept {
-  if (const std::optional<int> result = is_in_task() ? enter_task_directory(descriptor) : std::nullopt) return *result;
   prepare_context_change(ContextPart::directory);
   return REPRISE_NEXT(fchdir)(descriptor);
 }

@@ -357,14 +357,6 @@ REPRISE_ALIAS(fts64_open, fts_open);
 int chdir(const char* path) noexcept {
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});
   if (reply.get_result() != 0) return -1;
-  if (is_in_task()) {
-    const auto directory =
-        static_cast<int>(syscall(SYS_openat, AT_FDCWD, reply.get_path(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-    if (directory < 0) return -1;
-    const std::optional<int> result = enter_task_directory(directory);
-    syscall(SYS_close, directory);
-    if (result) return *result;
-  }
   prepare_context_change(ContextPart::directory);
   return REPRISE_NEXT(chdir)(reply.get_path());
 }

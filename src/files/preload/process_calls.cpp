@@ -12,7 +12,6 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
-#include <tuple>
 
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/libc_symbols.hpp"
@@ -131,16 +130,16 @@ template <class Start>
 int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
                   const Start& start) {
   if (!is_intercepting()) return start(path, arguments, variables);
-  require_server_for_child(count_strings(arguments) != 0 ? arguments[0] : path, library_path);
+  refuse_container(count_strings(arguments) != 0 ? arguments[0] : path);
   share_inherited_descriptors();
   const bool is_inherited = is_in_task() && variables == environ;
-  std::size_t variable_count = is_inherited ? count_launch_variables() : count_strings(variables);
+  if (is_inherited) lock_variables();
+  if (is_inherited) variables = environ;
+  const std::size_t variable_count = count_strings(variables);
   auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
-  if (is_inherited) {
-    variable_count = copy_launch_variables(new_variables, variable_count);
-  } else {
-    std::copy_n(variables, variable_count, new_variables);
-  }
+  std::copy_n(variables, variable_count, new_variables);
+  if (is_inherited) unlock_variables();
+  if (is_inherited) check_environment();
   const char** end = new_variables;
   const char* libraries = "";
   bool has_server = false;
@@ -183,7 +182,7 @@ template <class Run>
 auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
   if (command == nullptr || !is_intercepting()) return run(command);
-  require_server_for_child(command, library_path);
+  refuse_container(command);
   const char* libraries = std::getenv(preload_variable);
   const bool has_library = libraries != nullptr && std::strstr(libraries, preload_library_name) != nullptr;
   const char* server = std::getenv(server_variable);
@@ -215,11 +214,6 @@ int spawn_program(decltype(&posix_spawn) spawn, bool is_searched, pid_t* pid, co
                        [&](const char* file, auto... lists) {
                          return spawn(pid, file, real_actions.get_actions(), attributes, lists...);
                        });
-}
-
-/// Precedes the replacement of this process's program.
-void prepare_execution() {
-  if (may_have_task_directory()) std::ignore = chdir(".");
 }
 
 /// Returns `execute(arguments)`. Afterwards, `list` is past the null pointer that ends the arguments.
@@ -393,17 +387,14 @@ int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t*
 }
 
 int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  prepare_execution();
   return start_program(path, false, arguments, variables, REPRISE_NEXT(execve));
 }
 
 int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  prepare_execution();
   return start_program(path, true, arguments, variables, REPRISE_NEXT(execvpe));
 }
 
 int execveat(int directory, const char* path, char* const arguments[], char* const variables[], int flags) noexcept {
-  prepare_execution();
   const ServerCall absolute(Operation::get_working_directory, {directory, path});
   return start_program(absolute.get_path(), false, arguments, variables, [&](const char* file, auto... lists) {
     return static_cast<int>(syscall(SYS_execveat, directory, file, lists..., flags));

@@ -22,7 +22,7 @@ enum class Connection : std::uint8_t { unknown, absent, present };
 
 std::atomic<Connection> connection = Connection::unknown;
 std::array<char, 96> server_assignment;
-bool is_in_container = false;
+std::array<ino_t, 2> initial_namespaces;  ///< See read_namespaces().
 bool is_task_process = false;
 std::atomic<bool> has_children;
 constinit Caller process_task{Scope::task};  ///< Of a process that a task has started.
@@ -30,29 +30,11 @@ std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
 
 /// The system calls bypass the interceptors of sanitizers, and are no cancellation points.
-bool connect_to_address(int socket, const char* name, bool is_abstract) {
+bool connect_to_server(int socket) {
   sockaddr_un address{AF_UNIX, {}};
-  const char* address_end = stpcpy(&address.sun_path[is_abstract ? 1 : 0], name);
+  const char* address_end = stpcpy(&address.sun_path[1], std::strchr(server_assignment.data(), '=') + 1);
   return TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, address_end - reinterpret_cast<char*>(&address))) ==
          0;
-}
-
-bool connect_to_server(int socket) {
-  const char* name = std::strchr(server_assignment.data(), '=') + 1;
-  if (connect_to_address(socket, name, true)) return true;
-  const char* path = std::strchr(name, '/');
-  if (errno != ECONNREFUSED || path == nullptr) return false;
-  // On another machine, or after the server's end, the path may lead to another run's socket.
-  std::array<char, 64> target{};
-  syscall(SYS_readlinkat, AT_FDCWD, path, target.data(), target.size() - 1);
-  if (std::string_view(target.data()).find(std::string_view(name, path)) != std::string_view::npos &&
-      connect_to_address(socket, path, false))
-    return true;
-  std::array<char, sizeof(sockaddr_un::sun_path)> file_path{};
-  std::copy(name, path, stpcpy(file_path.data(), socket_file_prefix));
-  if (connect_to_address(socket, file_path.data(), false)) return true;
-  errno = ECONNREFUSED;
-  return false;
 }
 
 bool is_connection_refused() {
@@ -75,21 +57,20 @@ bool is_part_of_run() {
   return true;
 }
 
-/// With "/" as the direct path, a process in a container acts on the real files, and may create the runtime.
+/// With "/" as the direct path, a process has no server.
 bool are_all_paths_direct() {
   const char* direct_paths = std::getenv(direct_paths_variable);
   return direct_paths != nullptr && std::strcmp(direct_paths, "/") == 0;
 }
 
-/// Returns 0 without /proc, which the wrappers need.
-std::uint64_t read_mount_namespace() {
-  struct stat status {};
-  syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &status, 0);
-  return status.st_ino;
-}
-
-bool is_namespace_of_server(std::uint64_t mount_namespace) {
-  return mount_namespace == std::strtoull(std::strchr(server_assignment.data(), '=') + 1, nullptr, 10);
+/// The inodes of the mount and the network namespace. They are 0 without /proc, which the wrappers need.
+std::array<ino_t, 2> read_namespaces() {
+  const auto read_inode = [](const char* path) {
+    struct stat status {};
+    syscall(SYS_newfstatat, AT_FDCWD, path, &status, 0);
+    return status.st_ino;
+  };
+  return {read_inode("/proc/self/ns/mnt"), read_inode("/proc/self/ns/net")};
 }
 
 /// The constructor of another library may open a file before that of this one runs.
@@ -102,10 +83,11 @@ bool is_namespace_of_server(std::uint64_t mount_namespace) {
   }
   stpcpy(stpcpy(stpcpy(server_assignment.data(), server_variable), "="), address);
   const int previous_error = errno;
-  const std::uint64_t mount_namespace = read_mount_namespace();
-  is_in_container = !is_namespace_of_server(mount_namespace);
-  const bool is_served = mount_namespace != 0 &&
-                         (is_in_container ? !are_all_paths_direct() && !is_connection_refused() : is_part_of_run());
+  initial_namespaces = read_namespaces();
+  // The address starts with the server's mount namespace. The server refuses the calls from another one.
+  const bool is_in_container = initial_namespaces[0] != std::strtoull(address, nullptr, 10);
+  const bool is_served = initial_namespaces[0] != 0 && !are_all_paths_direct() &&
+                         (is_in_container ? !is_connection_refused() : is_part_of_run());
   errno = previous_error;
   if (!is_served) {
     connection = Connection::absent;
@@ -118,7 +100,7 @@ bool is_namespace_of_server(std::uint64_t mount_namespace) {
     if (is_task_process) *position = std::strtoull(positions, &positions, 10);
   }
   connection = Connection::present;
-  get_counters();  // For require_server_for_child().
+  get_counters();  // For refuse_container().
 }
 
 /// Returns an errno value.
@@ -158,8 +140,7 @@ int create_socket(bool should_free_lowest) {
   return duplicate;
 }
 
-/// For the runtime, whose output files and checkpoints need the paths of the agent.
-bool has_server() { return get_server_assignment() != nullptr && !is_in_container; }
+bool has_server() { return get_server_assignment() != nullptr; }
 void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
 
 constinit const Counters zero_counters{};
@@ -192,7 +173,6 @@ std::atomic<int> task_thread_count;
 
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
-  if (request.operation <= Operation::enter_task_directory) release_task_directories();
   for (const std::uint64_t start_time = get_milliseconds();;) {
     reply.outcome = Outcome::done;
     reply.text[0] = '\0';
@@ -270,11 +250,8 @@ const Counters& get_counters() {
 
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
-void require_server_for_child(const char* path, const char* library_path) {
-  const std::uint64_t mount_namespace = read_mount_namespace();
-  if (is_namespace_of_server(mount_namespace) || is_in_task() || are_all_paths_direct()) return;
-  if (mount_namespace != 0 && syscall(SYS_faccessat, AT_FDCWD, library_path, R_OK) == 0 && !is_connection_refused())
-    return;
+void refuse_container(const char* path) {
+  if (read_namespaces() == initial_namespaces) return;
   if (auto& counters = const_cast<Counters&>(get_counters()); &counters != &zero_counters) {
     stpncpy(counters.unserved_path.data(), path, counters.unserved_path.size() - 1);
     counters.has_unserved_program = true;
@@ -284,7 +261,6 @@ void require_server_for_child(const char* path, const char* library_path) {
 }
 
 void prepare_child_process() {
-  release_task_directories();
   check_child_process();
   if (!is_in_task()) has_children = true;
   count_message(STDOUT_FILENO);
@@ -308,13 +284,17 @@ bool is_in_library(const void* address, std::initializer_list<const char*> names
   return dl_iterate_phdr(is_match, &query) != 0;
 }
 
-std::uint64_t get_microseconds() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
+std::size_t hash_text(std::string_view text) {
+  std::size_t hash = 0;
+  for (const unsigned char character : text) hash = hash * 31 + character;
+  return hash;
 }
 
-std::uint64_t get_milliseconds() { return get_microseconds() / 1000; }
+std::uint64_t get_milliseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+}
 
 FileId read_file_id(int descriptor) {
   struct stat status {};

@@ -44,9 +44,8 @@ bool is_in_task();
 const Counters& get_counters();
 /// Whether the calls of this thread go to the server.
 bool is_intercepting();
-/// Stops the run and this process, unless the program `path`, which code outside tasks is about to start, will load
-/// `library_path` and reach the server.
-void require_server_for_child(const char* path, const char* library_path);
+/// Precedes the start of the program `path`. Stops the run and this process if that has entered a container.
+void refuse_container(const char* path);
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
 /// Whether code outside tasks has called that.
@@ -54,27 +53,22 @@ bool has_started_child();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);
-/// Returns the result of the calling task's fchdir(), or nothing if its whole process must enter `directory`.
-std::optional<int> enter_task_directory(int directory);
-/// Moves the process to the directory in which such a task has ended, if any has.
-void release_task_directories();
-/// Whether the caller may be a task with another working directory than its process.
-bool may_have_task_directory();
 /// Precedes the use of a child process. In a thread of the program, it returns once that cannot be working for a task
 /// that needs earlier files or variables than the child's.
 void check_child_process();
 /// Waits for the tasks that the server has told to create a file with the present umask.
 void wait_for_task_creations();
-/// An upper bound of the number of variables in the environment of the calling task's launch.
-std::size_t count_launch_variables();
-/// Copies up to `capacity` of their assignments to `variables`, and returns the number.
-std::size_t copy_launch_variables(const char** variables, std::size_t capacity);
+/// A task holds this lock while it reads `environ`, since the program's setenv() may move that array.
+void lock_variables();
+void unlock_variables();
+/// A task has copied the environment for a child. If that has changed since its launch, the run restarts.
+void check_environment();
 
 /// See PreloadInterface.
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
 /// Whether `address` is in a library whose path contains one of `names`. It takes a lock.
 bool is_in_library(const void* address, std::initializer_list<const char*> names);
-std::uint64_t get_microseconds();
+std::size_t hash_text(std::string_view text);
 std::uint64_t get_milliseconds();
 /// `descriptor` may be AT_FDCWD. Returns zeros if it is invalid.
 FileId read_file_id(int descriptor);

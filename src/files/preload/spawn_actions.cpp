@@ -35,18 +35,12 @@ struct SpawnActions::Resources {
 };
 
 SpawnActions::SpawnActions(const posix_spawn_file_actions_t* actions) : actions_(actions) {
-  const int given_count = actions != nullptr ? actions->__used : 0;
-  const int count = given_count + (may_have_task_directory() ? 1 : 0);
+  const int count = actions != nullptr ? actions->__used : 0;
   if (count == 0 || !is_intercepting()) return;
   list_ = static_cast<Action*>(std::calloc(count, sizeof(Action)));
   resources_ = static_cast<Resources*>(std::calloc(count, sizeof(Resources)));
   if (list_ == nullptr || resources_ == nullptr) std::abort();
-  if (count != given_count) {
-    list_->tag = Action::Tag::chdir;
-    list_->directory_path = ".";
-  }
-  if (given_count != 0)
-    std::copy_n(reinterpret_cast<const Action*>(actions->__actions), given_count, list_ + count - given_count);
+  std::copy_n(reinterpret_cast<const Action*>(actions->__actions), count, list_);
   std::fill_n(resources_, count, Resources{nullptr, -1});
   copy_.__used = copy_.__allocated = count;
   copy_.__actions = reinterpret_cast<decltype(copy_.__actions)>(list_);

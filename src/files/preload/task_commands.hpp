@@ -1,4 +1,4 @@
-// system() and popen() for a task. Those of the C library would pass the present environment, not that of the launch.
+// system() and popen() for a task. Those of the C library would start the shell without `task_process_variable`.
 #pragma once
 
 #include <cstdio>

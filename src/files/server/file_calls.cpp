@@ -71,17 +71,6 @@ void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
 } catch (const std::system_error&) {  // The process was killed.
 }
 
-/// The task opens the real `file` itself, unless that would create it with a later umask.
-FileReply create_for_task(const FileState& file, int flags, mode_t mode, const Access& access) {
-  if (!access.umask || *access.umask == read_umask(access.pid) || (flags & O_CREAT) == 0 ||
-      read_attributes(file.path).exists()) {
-    return reply_directly(file);
-  }
-  Descriptor descriptor = open_path(file.path, flags, mode & ~*access.umask);
-  fchmod(descriptor.get(), mode & ~*access.umask);
-  return {.descriptor = std::move(descriptor)};
-}
-
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
 void resolve_tree(FileView& view, ViewEditor& editor, const FileState& file, const Access& access) {
   editor.wait_for_linked_outputs(file, access);
@@ -331,7 +320,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
-  if (is_direct(file)) return create_for_task(file, flags, mode, access);
+  if (is_direct(file)) return reply_directly(file);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
   if (is_writing && !is_task(access)) copies_.verify_continued_file(file, flags);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
@@ -392,8 +381,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
       view_.changes[file.path].visible_time = visible_time;
     return reply;
   }
-  prepare_direct_change(file);
-  return create_for_task(file, flags, mode, access);
+  return prepare_direct_change(file);
 }
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
@@ -710,7 +698,7 @@ void FileCalls::refuse_static_program(const std::string& path, const std::string
   }
 }
 
-FileReply FileCalls::locate_file(const std::string& path, int flags, const Access& access) {
+FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int flags, const Access& access) {
   if (is_system_command(path)) {
     std::error_code ignored;
     const std::string real_path = fs::weakly_canonical(path, ignored);
@@ -740,8 +728,7 @@ FileReply FileCalls::locate_file(const std::string& path, int flags, const Acces
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path && !has_placeholder) {
-    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_other_directory ? "" : file.path,
-            .value = is_generated};
+    return {.text = kernel_id == read_file_id(file.path) ? "" : file.path, .value = is_generated};
   }
   const FileState content = view_.require_content(file, access);
   const auto libraries = list_origin_libraries(view_, content, access);
@@ -816,13 +803,7 @@ FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t m
   if (is_direct(file)) return reply_directly(file);
   view_.record_lookup(file, access);
   if (file.exists()) throw_errno(EEXIST);
-  if (is_task(access)) {
-    FileReply reply = prepare_direct_change(file);
-    if (!access.umask || *access.umask == read_umask(access.pid)) return reply;
-    check_system_call(mkdir(file.path.c_str(), mode & ~*access.umask), "mkdir");
-    chmod(file.path.c_str(), (read_attributes(file.path).mode & ~ACCESSPERMS) | (mode & ~*access.umask));
-    return {};
-  }
+  if (is_task(access)) return prepare_direct_change(file);
   check_directory_is_writable(file);
   editor_.create_directory(file, access, mode, flags == O_EXCL);
   apply_umask(locate_directory(file), mode, access.pid);

@@ -26,8 +26,8 @@ class FileCalls {
   FileReply open_file(const std::string& path, int flags, mode_t mode, const Access& access);
   FileReply look_up_file(const std::string& path, int flags, bool is_changing, const Access& access);
   FileReply change_attributes(const std::string& path, int flags, mode_t mode, const Access& access);
-  /// See Operation::locate for `flags`.
-  FileReply locate_file(const std::string& path, int flags, const Access& access);
+  /// See Operation::locate for `flags`. `kernel_id` is the file to which the kernel resolves the caller's own path.
+  FileReply locate_file(const std::string& path, FileId kernel_id, int flags, const Access& access);
   FileReply canonicalize_path(const std::string& path, const Access& access);
   FileReply list_directory(const std::string& path, int flags, const Access& access);
   FileReply make_directory(const std::string& path, int flags, mode_t mode, const Access& access);

@@ -8,11 +8,10 @@
 #include <sys/un.h>
 
 #include <fstream>
+#include <random>
 #include <sstream>
 
-#include "files/process_status.hpp"
 #include "files/server/abandoned_names.hpp"
-#include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
@@ -25,16 +24,15 @@ constexpr int maintenance_interval_milliseconds = 1000;
 /// Another process of the program may print without a pause.
 constexpr std::uint64_t printed_text_timeout_milliseconds = 30000;
 constexpr int fifo_interval_milliseconds = 50;
-constexpr const char* directory_conflict_message =
-    "a task changes the working directory, as the program has since the launch of that task";
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
-Descriptor create_listener() {
-  return Descriptor(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+std::string generate_address() {
+  std::random_device device;
+  return fmt::format("{}-{:08x}{:08x}", read_file_id("/proc/self/ns/mnt").second, device(), device());
 }
 
 Descriptor listen_at(const std::string& name) {
-  Descriptor listener = create_listener();
+  Descriptor listener(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
   sockaddr_un address{AF_UNIX, {}};
   const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(&address.sun_path[1], name.size());
   check_system_call(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "cannot bind", name);
@@ -84,10 +82,18 @@ bool uses_file(const RequestHeader& request) {
   return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory;
 }
 
-bool changes_file(const RequestHeader& request) {
-  if (request.operation == Operation::open) return (request.flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC)) != 0;
-  return request.operation == Operation::change_attributes ||
-         (request.operation >= Operation::make_directory && request.operation <= Operation::symlink);
+bool has_other_mount_namespace(pid_t pid) {
+  static const FileId own_namespace = read_file_id("/proc/self/ns/mnt");
+  const FileId peer_namespace = read_file_id(fmt::format("/proc/{}/ns/mnt", pid));
+  return peer_namespace != own_namespace && peer_namespace != FileId{};
+}
+
+[[noreturn]] void throw_container_error(std::string_view action, std::string_view path) {
+  throw Error(
+      fmt::format("the program {} {} in a container, where every node and every recovery would repeat its file "
+                  "operations. Start reprise inside the container, or start the container with {}=/ if a "
+                  "repeat is harmless",
+                  action, path, direct_paths_variable));
 }
 
 /// The agent also holds the write end of a pipe to a filter, which does not count.
@@ -131,16 +137,12 @@ std::string extend_inherited_variable(const char* name, const std::string& value
 }  // namespace
 
 FileServer::FileServer(ViewOptions options)
-    : address_(generate_address_prefix()),
-      file_listener_(create_listener()),
-      socket_file_(file_listener_, address_),
+    : address_(generate_address()),
+      listener_(listen_at(address_)),
       notifier_(eventfd(0, EFD_CLOEXEC)),
       counter_file_(create_memory_file(std::string(sizeof(Counters), '\0'))),
       counters_(map_counters(counter_file_), [](Counters* counters) { munmap(counters, sizeof(Counters)); }),
-      view_(std::move(options), *counters_) {
-  if (socket_file_.get_descriptor() >= 0) address_ += get_peer_descriptor_path(getpid(), socket_file_.get_descriptor());
-  listener_ = listen_at(address_);
-}
+      view_(std::move(options), *counters_) {}
 
 void FileServer::stop_serving() {
   if (!thread_.joinable()) return;
@@ -221,21 +223,18 @@ void FileServer::serve_requests() {
   std::vector<Descriptor> connections;  // A process may be suspended before it has sent its request.
   int timeout = -1;
   while (!is_stopping_) {
-    std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0},
-                                {listener_.get(), POLLIN, 0},
-                                {socket_file_.get_descriptor() >= 0 ? file_listener_.get() : -1, POLLIN, 0}};
+    std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}};
     for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
     calls_.get_fifos().append_sources(sources);
     if (poll(sources.data(), sources.size(), timeout) < 0) continue;
     const std::scoped_lock lock(view_mutex_);
     for (std::size_t index = connections.size(); index-- != 0;) {
-      if (sources[index + 3].revents == 0) continue;
+      if (sources[index + 2].revents == 0) continue;
       serve_connection(connections[index]);
       connections.erase(connections.begin() + index);
     }
-    for (const std::size_t index : {1, 2}) {
-      if (sources[index].revents == 0) continue;
-      Descriptor connection = accept_connection(index == 1 ? listener_ : file_listener_);
+    if (sources[1].revents != 0) {
+      Descriptor connection = accept_connection(listener_);
       if (connection.get() >= 0) connections.push_back(std::move(connection));
     }
     if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);
@@ -248,12 +247,7 @@ void FileServer::serve_requests() {
 }
 
 void FileServer::check_unserved_program() const {
-  if (!counters_->has_unserved_program) return;
-  throw Error(
-      fmt::format("code outside tasks starts {} in a container that lacks /proc, {} or a way to reach reprise, so "
-                  "every node and every recovery would repeat its file operations. Start reprise inside the container, "
-                  "or set {}=/ if a repeat is harmless",
-                  counters_->unserved_path.data(), preload_library_name, direct_paths_variable));
+  if (counters_->has_unserved_program) throw_container_error("starts", counters_->unserved_path.data());
 }
 
 void FileServer::perform_maintenance() {
@@ -349,14 +343,7 @@ void FileServer::record_program_call(const RequestHeader& request, const char* p
 
 std::string FileServer::get_absolute_path(const Request& request, std::size_t index) {
   const std::string& path = request.paths[index];
-  if (path.starts_with('/')) return path;
-  const int descriptor = request.directories[index];
-  if (const Descriptor* directory = descriptor == AT_FDCWD ? task_directories_.find_directory(request.caller) : nullptr;
-      directory != nullptr && !contexts_.has_task_change(ContextPart::directory, {request.caller, request.pid}))
-    return read_directory_path(getpid(), directory->get()) + '/' + path;
-  const auto* context =
-      descriptor == AT_FDCWD ? contexts_.find_context(ContextPart::directory, {request.caller, request.pid}) : nullptr;
-  return (context != nullptr ? context->directory : read_directory_path(request.pid, descriptor)) + '/' + path;
+  return path.starts_with('/') ? path : read_directory_path(request.pid, request.directories[index]) + '/' + path;
 }
 
 std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
@@ -381,7 +368,6 @@ void FileServer::apply_next_role() {
     view_.journal.select_start(view_.role.epoch, {view_.role.start_position, view_.role.start_epoch});
     view_.published_position = 0;
     has_awaited_outputs_ = false;
-    task_directories_ = {};
   }
 }
 
@@ -395,7 +381,6 @@ void FileServer::update_position(Caller& caller) {
   if (caller.scope != Scope::program) return;  // The runtime's own requests do not say which tasks have finished.
   editor_.get_task_reads().remove_exited_processes(caller.position);
   editor_.release_task_states(caller.oldest_task_position);
-  contexts_.release_contexts(caller.oldest_task_position);
   counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
 }
 
@@ -408,54 +393,39 @@ void FileServer::record_task_message(const Request& request) {
 }
 
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
-  // The task would return to the directory of its launch, and take the program there.
-  if (part == ContextPart::directory && access.pid == view_.issuing_pid && !view_.role.are_launches_synchronous &&
-      contexts_.find_context(part, access) != nullptr)
-    throw LaunchConflictError(directory_conflict_message);
-  if (access.caller.scope == Scope::task) return contexts_.add_task_change(part, access);
-  contexts_.add_context({access.caller.position, read_directory_path(access.pid, AT_FDCWD), read_umask(access.pid)});
+  if (access.caller.scope != Scope::task) {
+    (part == ContextPart::umask ? umask_change_position_ : directory_change_position_) = access.caller.position;
+    return;
+  }
+  if (part != ContextPart::directory || access.pid != view_.issuing_pid || view_.role.has_single_worker) return;
+  const auto created =
+      std::ranges::find(view_.changes, FileSource::task, [](const auto& entry) { return entry.second.source; });
+  if (created != view_.changes.end()) {
+    throw Error(
+        fmt::format("a task changes the working directory, which needs one worker on each node. A restart "
+                    "would find {}, which a task has created, so remove that and pass --workers 1",
+                    view_.format_path(created->first)));
+  }
+  constexpr const char* cause = "a task changes the working directory";
+  if (!view_.role.are_launches_synchronous) throw LaunchConflictError(cause);
+  throw WorkerConflictError(cause);
 }
 
-FileReply FileServer::enter_task_directory(Request request) {
-  if (view_.role.has_single_worker || request.pid != view_.issuing_pid) return {.outcome = Outcome::direct};
-  if (request.caller.seen_position != 0 ||
-      request.caller.running_positions.first < request.caller.running_positions.last)
-    throw WorkerConflictError("a thread that may work for several tasks changes the working directory");
-  Descriptor directory = open_path(get_peer_descriptor_path(request.pid, request.directories[0]) + "/.", O_PATH);
-  const std::string path = get_absolute_path(request, 0);
-  request.directories[0] = AT_FDCWD;
-  task_directories_.enter_directory(request.caller.position, get_absolute_path(request, 0), path, std::move(directory));
-  return {};
-}
-
-FileReply FileServer::release_task_directory(const Request& request) {
-  const Descriptor directory = task_directories_.release_task(request.value);
-  if (directory.get() < 0) return {};
-  if (contexts_.find_directory_change(max_position, read_directory_path(request.pid, AT_FDCWD)) > request.value)
-    throw LaunchConflictError(directory_conflict_message);
-  contexts_.add_context({request.value, read_directory_path(request.pid, AT_FDCWD), read_umask(request.pid)});
-  return {.text = std::filesystem::read_symlink(get_descriptor_path(directory))};
-}
-
-void FileServer::check_task_directories(const Request& request) const {
+std::uint64_t FileServer::find_context_change(const Request& request) const {
+  const Operation operation = request.operation;
+  if (operation == Operation::check_variable) return request.value;
+  if (operation == Operation::check_child_process)
+    return std::max({request.value, directory_change_position_, umask_change_position_});
+  if (operation == Operation::prepare_context_change)
+    return ContextPart(request.flags) == ContextPart::umask ? umask_change_position_ : directory_change_position_;
+  if (operation > Operation::traverse_tree) return 0;
   const auto is_relative = [&](std::size_t index) {
     return request.directories[index] == AT_FDCWD && !request.paths[index].empty() && request.paths[index][0] != '/';
   };
-  if (request.operation > Operation::traverse_tree || (!is_relative(0) && !is_relative(1))) return;
-  if (task_directories_.is_ambiguous(request.caller))
-    throw WorkerConflictError("a task has changed the working directory, and a thread that may work for it uses that");
-  if (request.operation == Operation::traverse_tree && task_directories_.find_directory(request.caller) != nullptr)
-    throw WorkerConflictError("a task has changed the working directory, and calls fts_open");
-}
-
-Access FileServer::describe_access(const Request& request) {
-  Access access{request.caller, request.pid, request.waited_milliseconds};
-  if (const auto* context = contexts_.find_context(ContextPart::umask, access)) access.umask = context->umask;
-  if (request.operation == Operation::locate && !request.paths[0].starts_with('/')) {
-    access.has_other_directory = read_file_id(get_absolute_path(request, 0)) !=
-                                 read_file_id(get_peer_descriptor_path(request.pid, AT_FDCWD) + '/' + request.paths[0]);
-  }
-  return access;
+  const bool is_creation = operation == Operation::make_directory || operation == Operation::make_special_file ||
+                           (operation == Operation::open && (request.flags & O_CREAT) != 0);
+  return std::max(is_relative(0) || is_relative(1) ? directory_change_position_ : 0,
+                  is_creation && request.caller.scope == Scope::task ? umask_change_position_ : 0);
 }
 
 FileReply FileServer::handle_request(Request request) {
@@ -463,15 +433,19 @@ FileReply FileServer::handle_request(Request request) {
   Caller& caller = request.caller;
   if (caller.can_wait) view_.issuing_pid = request.pid;
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
-  if (request.operation == Operation::release_task_directory) return release_task_directory(request);
   update_position(caller);
-  check_task_directories(request);
-  const Access access = describe_access(request);
+  if (caller.scope == Scope::task && !view_.role.are_launches_synchronous &&
+      find_context_change(request) > caller.position) {
+    throw LaunchConflictError(
+        fmt::format("a task uses {}, and the program has changed the environment, the working directory or the umask "
+                    "since its launch",
+                    request.paths[0]));
+  }
+  const Access access{caller, request.pid, request.waited_milliseconds};
   if (request.operation >= Operation::share_descriptor && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
-  const bool has_path = request.operation <= Operation::traverse_tree;
-  if (const auto mounts = has_path ? ContainerMounts::read_mounts(request.pid) : std::nullopt)
-    return handle_container_request(request, access, *mounts);
+  if (request.operation <= Operation::traverse_tree && has_other_mount_namespace(request.pid))
+    throw_container_error("uses", request.paths[0]);
   switch (request.operation) {
     case Operation::get_working_directory:
     case Operation::check_variable:
@@ -485,8 +459,6 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::prepare_context_change:
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
-    case Operation::enter_task_directory:
-      return enter_task_directory(request);
     case Operation::report_position:
       return {};
     case Operation::report_task_message:
@@ -569,31 +541,6 @@ FileReply FileServer::handle_context_request(const Request& request, const Acces
   if (const std::uint64_t position = find_ambiguous_position(request, text, access))
     return {.outcome = Outcome::ambiguous, .value = position};
   return {.text = text};
-}
-
-FileReply FileServer::handle_container_request(Request request, Access access, const ContainerMounts& mounts) {
-  const Operation operation = request.operation;
-  const std::string& working_directory = view_.options.working_directory;
-  const bool returns_path = operation == Operation::locate || operation == Operation::canonicalize ||
-                            operation == Operation::get_working_directory;
-  const std::size_t path_count = operation == Operation::rename || operation == Operation::link ? 2 : 1;
-  bool is_translated = false;
-  for (std::size_t index = 0; index < path_count; ++index) {
-    const bool starts_at_descriptor = request.directories[index] != AT_FDCWD && !request.paths[index].starts_with('/');
-    std::string& path = request.paths[index] = get_absolute_path(request, index);
-    if (changes_file(request) && mounts.is_read_only(path)) return {.outcome = Outcome::direct};  // The call fails.
-    // A descriptor from this server has the server's path.
-    if (mounts.is_shared(path) || (starts_at_descriptor && is_within(path, working_directory))) continue;
-    const std::optional<std::string> own_path = mounts.find_path_within(path, working_directory);
-    if (!own_path || returns_path) return {.outcome = Outcome::direct};
-    path = *own_path;
-    is_translated = true;
-  }
-  if (operation == Operation::get_working_directory) return {.text = request.paths[0]};
-  access.container = &mounts;
-  FileReply reply = handle_path_request(request, access);
-  if (is_translated && reply.outcome == Outcome::direct) return {.outcome = Outcome::direct};
-  return reply;
 }
 
 FileReply FileServer::handle_descriptor_request(const Request& request, const Access& access) {
@@ -696,23 +643,15 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
   return std::max(position, editor_.get_task_reads().get_change_position(id, last_position));
 }
 
-std::uint64_t FileServer::find_directory_change(const Request& request, std::uint64_t last_position) {
-  if (request.paths[0].starts_with('/') || request.directories[0] != AT_FDCWD || contexts_.is_empty()) return 0;
-  return contexts_.find_directory_change(last_position, read_directory_path(request.pid, AT_FDCWD));
-}
-
 std::uint64_t FileServer::find_ambiguous_position(const Request& request, const std::string& path,
                                                   const Access& access) {
   const Caller& caller = request.caller;
   const bool is_variable = request.operation == Operation::check_variable;
   const bool is_child = request.operation == Operation::check_child_process;
   const auto find_position = [&](const Access& view_access, std::uint64_t last_position) {
-    if (is_variable) return request.value;
-    if (is_child) {
-      return std::max({request.value, contexts_.get_end_position(), editor_.get_last_task_change(caller.position)});
-    }
-    return std::max(find_directory_change(request, last_position),
-                    find_change_position(request, path, view_access, last_position));
+    return std::max(find_context_change(request),
+                    is_child ? editor_.get_last_task_change(caller.position)
+                             : find_change_position(request, path, view_access, last_position));
   };
   auto [first_position, last_position] = caller.running_positions;
   // A process that one task has started may serve the later tasks that have written to a pipe.
@@ -840,7 +779,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::change_attributes:
       return calls_.change_attributes(path, flags, request.value, access);
     case Operation::locate:
-      return flags == X_OK ? locate_executable(path, access) : calls_.locate_file(path, flags, access);
+      return locate_file(request, path, access);
     case Operation::canonicalize:
       return calls_.canonicalize_path(path, access);
     case Operation::list_directory:
@@ -868,13 +807,17 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   }
 }
 
-FileReply FileServer::locate_executable(const std::string& path, const Access& access) try {
-  return calls_.locate_file(path, X_OK, access);
+FileReply FileServer::locate_file(const Request& request, const std::string& path, const Access& access) try {
+  // The working directory of the process may be a proxy.
+  const std::string& given_path = request.paths[0];
+  const std::string kernel_path =
+      given_path.starts_with('/') ? path : get_peer_descriptor_path(request.pid, AT_FDCWD) + '/' + given_path;
+  return calls_.locate_file(path, read_file_id(kernel_path), request.flags, access);
 } catch (const std::system_error& error) {
   // The user may delete the program during the run, and its script starts it again in a recovery.
   std::error_code ignored;
   const std::string copy = view_.options.pin_directory + std::filesystem::weakly_canonical(path, ignored).native();
-  if (error.code().value() != ENOENT || view_.options.pin_directory.empty() ||
+  if (request.flags != X_OK || error.code().value() != ENOENT || view_.options.pin_directory.empty() ||
       !std::filesystem::is_regular_file(copy, ignored))
     throw;
   return {.text = copy};

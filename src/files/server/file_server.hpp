@@ -9,10 +9,7 @@
 #include "files/server/base_directory.hpp"
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
-#include "files/server/launch_contexts.hpp"
 #include "files/server/repeated_epochs.hpp"
-#include "files/server/socket_file.hpp"
-#include "files/server/task_directories.hpp"
 #include "files/server/task_outputs.hpp"
 
 namespace reprise::files {
@@ -76,7 +73,6 @@ class FileServer {
   void apply_next_role();
   /// See Operation::report_task_message.
   void record_task_message(const Request& request);
-  Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   /// Whether `request` would see the file of the run's standard output without the last printed lines.
   bool is_ahead_of_printed_text(const Request& request);
@@ -86,36 +82,30 @@ class FileServer {
   [[nodiscard]] std::uint64_t count_changes(pid_t pid) const;
   /// For the working directory or a variable.
   FileReply handle_context_request(const Request& request, const Access& access);
-  /// For a path call of a process in another mount namespace.
-  FileReply handle_container_request(Request request, Access access, const ContainerMounts& mounts);
   FileReply handle_descriptor_request(const Request& request, const Access& access);
   /// Returns the position for Outcome::ambiguous, or 0.
   std::uint64_t find_ambiguous_position(const Request& request, const std::string& path, const Access& access);
   /// Returns the position of the last change up to `last_position` that affects the reply to `request`, or 0.
   std::uint64_t find_change_position(const Request& request, const std::string& path, const Access& access,
                                      std::uint64_t last_position);
-  /// The same for the working directory.
-  std::uint64_t find_directory_change(const Request& request, std::uint64_t last_position);
   /// See Operation::report_protection.
   void record_protection(const Request& request, const Access& access);
   FileReply handle_output_request(const Request& request);
-  FileReply locate_executable(const std::string& path, const Access& access);
+  FileReply locate_file(const Request& request, const std::string& path, const Access& access);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.
   void update_position(Caller& caller);
+  /// See Operation::prepare_context_change.
   void prepare_context_change(ContextPart part, const Access& access);
-  FileReply enter_task_directory(Request request);
-  FileReply release_task_directory(const Request& request);
-  /// Throws WorkerConflictError if `request` has a relative path for which TaskDirectories is not sufficient.
-  void check_task_directories(const Request& request) const;
+  /// Returns the position of the last change of the variable, the working directory or the umask on which `request`
+  /// depends, or 0.
+  [[nodiscard]] std::uint64_t find_context_change(const Request& request) const;
   /// The directory in the view for which `descriptor` of the process stands.
   std::string read_directory_path(pid_t pid, int descriptor);
   /// Makes path `index` of the request absolute.
   std::string get_absolute_path(const Request& request, std::size_t index);
 
   std::string address_;
-  Descriptor file_listener_;
-  SocketFile socket_file_;
   Descriptor listener_;
   Descriptor notifier_;
   Descriptor library_directory_;
@@ -142,8 +132,9 @@ class FileServer {
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   RepeatedEpochs repeated_epochs_{view_};
   BaseDirectory base_directory_{view_};
-  LaunchContexts contexts_;
-  TaskDirectories task_directories_;
+  // The latest positions at which the program has changed these while tasks were unfinished.
+  std::uint64_t directory_change_position_ = 0;
+  std::uint64_t umask_change_position_ = 0;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.

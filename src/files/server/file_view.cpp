@@ -7,7 +7,6 @@
 
 #include <csignal>
 
-#include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
@@ -187,10 +186,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
         return {{}, cache + whole_path.substr(entry_path.size()), FileSource::direct};
       }
     }
-    const bool is_in_container = access.container != nullptr && !is_within(whole_path, options.working_directory) &&
-                                 !access.container->is_shared(whole_path);
-    if ((is_direct(entry_path) || is_system_path(whole_path) || is_in_container) &&
-        !is_within(options.working_directory, entry_path))
+    if ((is_direct(entry_path) || is_system_path(whole_path)) && !is_within(options.working_directory, entry_path))
       return {{}, path.ends_with('/') ? whole_path + '/' : whole_path, FileSource::direct};
     FileState state = resolve_entry(directory, name, access);
     if (state.kind != FileKind::symlink || (names.empty() && !should_follow)) {

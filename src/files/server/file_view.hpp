@@ -32,16 +32,11 @@ struct ViewOptions {
   std::string standard_output_path{};  ///< See AgentConfig::standard_output_path.
 };
 
-class ContainerMounts;
-
 /// The request that is being served.
 struct Access {
   Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
   pid_t pid = 0;
   std::uint64_t waited_milliseconds = 0;
-  std::optional<mode_t> umask{};     ///< That of a task's launch, if its process may have another one.
-  bool has_other_directory = false;  ///< The kernel would resolve a relative path from another directory than the view.
-  const ContainerMounts* container = nullptr;  ///< Set if the process has another mount namespace.
 };
 
 inline constexpr Access internal_access{{Scope::runtime}};

@@ -34,3 +34,15 @@ def compare_with_sequential_run(scenario: Scenario, worker_count: int = 3, timeo
     directory = scenario.create_directory("parallel")
     actual = scenario.complete_run(f"--nodes 2 --workers {worker_count}", command, directory, timeout_seconds)
     return actual.result == expected.result, expected.describe_result(), actual.describe_result()
+
+
+def check_scratch_directories(scenario: Scenario, source_name: str) -> Verdict:
+    """Tasks create and enter directories. That must stop with several workers, and be exact with the stated remedy."""
+    command = [PYTHON, scenario.copy_source(source_name)]
+    if not scenario.is_control:
+        refused = scenario.complete_run("--nodes 2 --workers 3", command, scenario.create_directory("refused"))
+        if refused.status != 1 or "remove that and pass --workers 1" not in refused.error:
+            return False, "status 1, and the remedy", refused.describe_result()
+    expected = scenario.run_sequential(command)
+    actual = scenario.complete_run("--nodes 2 --workers 1", command, scenario.create_directory("parallel"))
+    return actual.result == expected.result, expected.describe_result(), actual.describe_result()

@@ -30,6 +30,11 @@ report_stop() {
   exit 13
 }
 
+# expect_refusal TEXT: with the trigger, run_nodes must have ended with status 1 and an error that contains TEXT.
+expect_refusal() {
+  [ "$is_control" = 1 ] || report_result "status 1, $1" "status $run_status, $(grep -F -o -m 1 "$1" nodes.err)"
+}
+
 # Starts the case again as a user whom permissions restrict, from copies that this user can read.
 drop_privileges() {
   [ "$(id -u)" = 0 ] || return 0

@@ -8,4 +8,6 @@ container=(unshare --mount --net --pid --fork --mount-proc)
 [ "$is_control" = 1 ] && container=(env)
 run_options=(--nodes 3 --workers 1)
 run_nodes bash -ec '"$@" sh -c "echo row >>table.txt"; exec ../model' job "${container[@]}"
+[ -e nodes/table.txt ] || expect_refusal "starts sh in a container"
+[ "$is_control" = 1 ] || report_result "no table" "$(join_lines nodes/table.txt)"
 report_result "status 0, row" "status $run_status, $(join_lines nodes/table.txt)"

@@ -7,4 +7,5 @@ build_program model empty_model.c
 run_options=(--nodes 3 --workers 1)
 run_plain bash "$source_directory/job.sh" "$is_control"
 run_nodes bash "$source_directory/job.sh" "$is_control"
+expect_refusal "starts sh in a container"
 report_result "status 0, $(join_lines plain/table.txt plain.out)" "status $run_status, $(join_lines nodes/table.txt nodes.out)"

@@ -6,4 +6,5 @@
 build_program model empty_model.c
 build_program launcher launcher.c
 run_nodes bash -ec "../launcher $is_control; exec ../model"
+expect_refusal "uses . in a container"
 report_result "status 0" "status $run_status"

@@ -2,7 +2,6 @@ import contextlib
 import os
 import shutil
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -13,7 +12,7 @@ COMMAND = "cat /proc/self/cwd/input >>output"
 
 
 def run_member(member: int) -> int:
-    os.makedirs(f"scratch_{member}", exist_ok=sys.argv[1] == "control")
+    os.mkdir(f"scratch_{member}")
     with contextlib.chdir(f"scratch_{member}"):
         Path("input").write_text(f"{member}\n")
         time.sleep(0.05)

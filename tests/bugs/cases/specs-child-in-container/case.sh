@@ -11,5 +11,6 @@ container=(unshare --mount)
 run_options=(--nodes 3 --workers 1)
 run_plain bash "$source_directory/job.sh" "${container[@]}"
 run_nodes bash "$source_directory/job.sh" "${container[@]}"
-[ "$run_status" != 0 ] && [ ! -e nodes/table.txt ] && grep -q -i 'container\|namespace' nodes.err && report_stop "one row"
+[ -e nodes/table.txt ] || expect_refusal "starts sh in a container"
+[ "$is_control" = 1 ] || report_result "no table" "$(join_lines nodes/table.txt)"
 report_result "status 0, row" "status $run_status, $(join_lines nodes/table.txt)"

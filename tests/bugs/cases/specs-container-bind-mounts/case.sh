@@ -8,4 +8,5 @@ mkdir data scratch
 run_options=(--nodes 3 --workers 1)
 run_plain bash "$source_directory/job.sh" "$is_control" "$work_directory"
 run_nodes bash "$source_directory/job.sh" "$is_control" "$work_directory"
+expect_refusal "starts sh in a container"
 report_result "status 0, $(join_lines plain/table.txt), " "status $run_status, $(join_lines nodes/table.txt), $(ls scratch)"
