@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "analysis/dependence_graph.hpp"
@@ -148,6 +150,8 @@ struct Coherence {
   }
 };
 
+struct WorkerSchedule;
+
 struct Recording {
   std::uint64_t id = 0;  ///< Unique on this node.
   Coherence coherence;
@@ -161,8 +165,11 @@ struct Recording {
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
   std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
   std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
+  // The ScheduleCompiler caches these two.
+  std::optional<bool> is_compilable;
+  std::vector<std::shared_ptr<const WorkerSchedule>> worker_schedules;
 
-  /// Approximate heap size, leaving out the list of invalidations, which can grow later.
+  /// Approximate heap size, leaving out the invalidations and the worker schedules, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {
     return sizeof(Recording) + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
            views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +
@@ -199,6 +206,7 @@ struct Release {
   std::size_t link_offset = 0;             ///< The index in `links` of the recording's first operation.
   TraceSchedule* schedule = nullptr;       ///< Of that trace.
   bool is_replayed = false;
+  const WorkerSchedule* worker_schedule = nullptr;  ///< If set, it replaces the links.
 };
 
 }  // namespace reprise

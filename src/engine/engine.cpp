@@ -36,7 +36,14 @@ ExecutionOptions get_execution_options(Stream& stream) {
           .profiler = stream.diagnostics.get_profiler(),
           .is_checked = options.is_checked,
           .finite_check = stream.finite_check.get(),
-          .strip_bytes = options.strip_bytes};
+          .strip_bytes = options.strip_bytes,
+          .is_compilation_forced = options.is_compilation_forced};
+}
+
+/// The workers of a compiled fragment poll, so each needs a core. They send no message and record no event.
+bool can_compile_schedules(const RuntimeOptions& options) {
+  return options.node_count == 1 && options.worker_count > 1 && (options.may_spin || options.is_compilation_forced) &&
+         !options.is_profiling && !options.is_checked && !options.is_finite_checked;
 }
 
 }  // namespace
@@ -54,7 +61,11 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
                  .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
                  .window_size = get_window_size(stream.context.options),
                  .retain = [this](std::shared_ptr<void> memory) { executor_.retain(std::move(memory)); },
-                 .get_first_pending = [this] { return executor_.get_first_pending(); }}),
+                 .get_first_pending = [this] { return executor_.get_first_pending(); },
+                 .worker_count = stream.context.options.worker_count,
+                 .should_compile = can_compile_schedules(stream.context.options)
+                                       ? std::bind_front(&Executor::should_compile, &executor_)
+                                       : std::function<bool(const Recording&)>()}),
       messenger_(get_transport(stream.context), stream.layout, stream.context.options.peer_credit_bytes,
                  stream.diagnostics.get_profiler()),
       executor_(get_execution_options(stream), stream.state, Tracer::get_max_fragment_length(tracer.get_options()) + 1,
@@ -97,6 +108,7 @@ void Engine::release_operations(const Tracer::Occurrence& occurrence) {
                                                      recording.operations);
   if (release.is_replayed) {
     report.tasks_replayed += recording.task_count;
+    if (release.worker_schedule != nullptr) report.tasks_compiled += recording.task_count;
   } else {
     report.tasks_analyzed += recording.task_count;
     if (occurrence.is_mispredicted) ++report.mismatch_count;

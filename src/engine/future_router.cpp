@@ -46,6 +46,10 @@ void FutureRouter::start_replication(FutureState& future) {
 void FutureRouter::start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
                                      FutureState& result) {
   for (detail::FutureHeader* future : futures) get_state(future).record_use(result.position);
+  if (const FutureState* list = reduction ? &get_state(futures[0]) : nullptr;
+      list != nullptr && list->is_list && list->result_buffer != nullptr &&
+      list->result_buffer->attach_reduction(*reduction, result))
+    return;
   if (reduction && engine_.start_if_critical(*reduction, futures, result)) return;
   Collectives::Request request;
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {

@@ -24,6 +24,7 @@ class Executor {
 
   void wait_for_memory() { loop_.wait_for_memory(); }
   void begin_release(std::uint64_t position) { loop_.begin_release(position); }
+  bool should_compile(const Recording& recording) { return issuer_.should_compile(recording); }
   bool release(const Release& release, std::uint64_t position) { return issuer_.release(release, position); }
   void call_when_retired(std::function<void()> callback, std::size_t bytes = 0) {
     loop_.call_when_retired(std::move(callback), bytes);

@@ -42,7 +42,32 @@ std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const 
   return {merged, count};
 }
 
+bool OperationIssuer::should_compile(const Recording& recording) {
+  return options_.is_compilation_forced ||
+         selector_.should_compile(get_system_clock().get_time(), scheduler_.get_first_pending(),
+                                  recording.operations.size(), recording.operations.back().record_index + 1);
+}
+
+void OperationIssuer::release_compiled(const Release& release, std::uint64_t position) {
+  const std::span<const OperationPlan> plans = release.recording->operations;
+  loop_.run_until([this] { return scheduler_.can_add_fragment(); });
+  loop_.wait_for_window(plans.size());
+  loop_.count_long_tasks(plans, true);
+  using LaunchInput = ScheduleRunner::LaunchInput;
+  const std::size_t record_count = release.worker_schedule->record_count;
+  auto* launches = reinterpret_cast<LaunchInput*>(arena_.allocate(record_count * sizeof(LaunchInput)));
+  for (std::size_t index = 0; index < record_count; ++index)
+    new (launches + index) LaunchInput{arena_.get_record(index)};
+  scheduler_.add_fragment(release, {launches, record_count}, position);
+  loop_.end_release();
+}
+
 bool OperationIssuer::release(const Release& release, std::uint64_t position) {
+  if (release.worker_schedule != nullptr) {
+    release_compiled(release, position);
+    return false;
+  }
+  loop_.run_until([this] { return !scheduler_.has_compiled_fragments(); });
   const std::span<const OperationPlan> plans = release.recording->operations;
 
   const bool is_depth_first = loop_.has_long_tasks();

@@ -2,6 +2,7 @@
 
 #include "execution/event_loop.hpp"
 #include "execution/launch_arena.hpp"
+#include "execution/schedule_selector.hpp"
 
 namespace reprise {
 
@@ -14,8 +15,11 @@ class OperationIssuer {
   /// Issues the operations of a fragment that starts at `position`. Blocks while the window is full.
   /// Returns whether they took their rounds from `release.schedule`.
   bool release(const Release& release, std::uint64_t position);
+  /// Call it once for each fragment whose `recording` can be compiled for the workers.
+  bool should_compile(const Recording& recording);
 
  private:
+  void release_compiled(const Release& release, std::uint64_t position);
   std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances, const DependenceGraph& links,
                                                  std::size_t operation);
   void gate_operation(Operation& operation);
@@ -27,6 +31,7 @@ class OperationIssuer {
   Scheduler& scheduler_ = loop_.get_scheduler();
   Messenger& messenger_;
   std::vector<std::uint32_t> entry_distances_;
+  ScheduleSelector selector_{options_.worker_count};
 };
 
 }  // namespace reprise

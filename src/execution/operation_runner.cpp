@@ -118,7 +118,7 @@ void OperationRunner::invoke_with_finite_check(const OperationInput& input, Task
   }
 }
 
-void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scratch) {
+void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scratch, char* result_address) {
   const OperationPlan& plan = *input.plan;
   const bool has_staged_output = stage_views(plan, scratch);
   TaskContext context = create_context(input);
@@ -128,7 +128,11 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   const bool is_skipped = skip_task(*plan.task, context);
   if (!is_skipped)
     options_.finite_check == nullptr ? invoke_planned_task(input, context) : invoke_with_finite_check(input, context);
-  if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
+  if (result_address != nullptr) {
+    scratch.bytes.copy(result_address, plan.task->result_type.size);
+  } else if (plan.task->has_result) {
+    post_result({input.record->result, 0, {input.position, 0}}, scratch);
+  }
   for (std::size_t access = 0; has_staged_output && access < plan.access_count; ++access) {
     const Privilege privilege = plan.access_types[access].privilege;
     if (plan.get_staged_plan(access) == nullptr || privilege == Privilege::read) continue;

@@ -27,6 +27,7 @@ struct ExecutionOptions {
   bool is_checked = false;
   const FiniteCheck* finite_check = nullptr;  ///< Optional.
   std::size_t strip_bytes = 0;
+  bool is_compilation_forced = false;
 };
 
 inline std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
@@ -70,6 +71,8 @@ class OperationRunner {
   }
   /// Consumes `message` if the operation is a fold.
   void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
+  /// If `result_address` is not null, the task's result is stored there instead of in its future.
+  void run_task(const OperationInput& input, WorkerScratch& scratch, char* result_address = nullptr);
 
   [[nodiscard]] bool has_posted_results() const {
     return std::ranges::any_of(mailboxes_, [](const Mailbox& mailbox) { return mailbox.has_results.load(); });
@@ -93,7 +96,6 @@ class OperationRunner {
     std::vector<std::pair<Result, std::string>> results;
   };
 
-  void run_task(const OperationInput& input, WorkerScratch& scratch);
   void invoke_planned_task(const OperationInput& input, TaskContext& context) const;
   [[gnu::noinline]] void invoke_with_finite_check(const OperationInput& input, TaskContext& context) const;
   void send_reduction(const OperationInput& input, std::size_t access, bool is_skipped, WorkerScratch& scratch);

@@ -9,10 +9,21 @@
 namespace reprise {
 namespace {
 
-constexpr auto max_worker_spin_duration = std::chrono::microseconds(200);
+/// Outlasts a long task or a preemption of another worker.
+constexpr auto max_worker_spin_duration = std::chrono::milliseconds(20);
+/// After this, a spinning worker lets background threads and processes use its core.
+constexpr auto worker_yield_delay = std::chrono::microseconds(50);
+/// A spinning worker steals only from one that has had work at two checks this far apart. A short task runs sooner on
+/// the worker whose cache has its tile.
+constexpr auto steal_delay = std::chrono::microseconds(10);
+constexpr int polls_per_clock_read = 32;
+/// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
+constexpr std::size_t max_tasks_between_fragments = 64;
 
-/// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
-constexpr int polls_before_stealing = 32;
+/// For a thread that waits in a compiled fragment, and does not spin.
+void sleep_between_polls(Duration idle_duration) {
+  std::this_thread::sleep_for(std::clamp<Duration>(idle_duration / 8, Duration(1), std::chrono::milliseconds(1)));
+}
 
 /// A task with a few such views evicts the data of the previous one from the core's cache.
 constexpr std::size_t min_large_view_bytes = std::size_t{256} << 10;
@@ -46,6 +57,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       chains_(ring_, options.worker_count, options.strip_bytes),
       messages_(window_size_),
       workers_(options.worker_count),
+      schedules_(options.worker_count, runner),
       issued_count_(options.initial_position),
       first_pending_(options.initial_position) {
   workers_[0].scratch.is_issuer = !(is_concurrent_ && is_distributed_);  // It posts its results during a lease.
@@ -216,7 +228,7 @@ template <bool IsConcurrent>
 void Scheduler::finish_chain(Operation& task, Worker& worker) {
   // In a queue, the next task would wait behind other chains although nothing of it is left to run.
   for (Operation* next = &task; next != nullptr;) {
-    worker.count_operation();
+    worker.count_operations(1);
     release_successors<IsConcurrent>(*std::exchange(next, nullptr), [&](Operation& successor) {
       const bool has_run = next == nullptr && successor.plan->is_chained && chains_.has_run(successor);
       if (has_run) next = &successor;
@@ -238,7 +250,7 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
     if (operation.plan->is_chained) [[unlikely]]
       return finish_chain<IsConcurrent>(operation, worker);
   }
-  worker.count_operation();
+  worker.count_operations(1);
   release_successors<IsConcurrent>(operation);
 }
 
@@ -301,6 +313,28 @@ void Scheduler::publish() {
   }
 }
 
+void Scheduler::add_fragment(const Release& release, std::span<ScheduleRunner::LaunchInput> launches,
+                             std::uint64_t position) {
+  const std::span<const OperationPlan> plans = release.recording->operations;
+  const OperationPlan& first = plans.front();
+  const std::uint64_t first_operation =
+      add_operation({&first, launches[first.record_index].record, position + first.position_offset}, {}, 0).index;
+  issued_count_ = first_operation + plans.size();
+  schedules_.publish_fragment(*release.worker_schedule, launches, first_operation, position);
+  if (sleeping_worker_count_.load() != 0) {
+    for (std::size_t index = 1; index < workers_.size(); ++index) wake_worker(index);
+  }
+  const FloatEnvironmentScope scope;
+  schedules_.run_issuer_tasks(max_tasks_between_fragments, workers_[0].scratch);
+}
+
+void Scheduler::retire_fragments() {
+  const std::uint64_t first_pending = std::exchange(first_pending_, schedules_.retire_fragments(issued_count_));
+  if (first_pending == first_pending_) return;
+  workers_[0].count_operations(first_pending_ - first_pending);
+  sleep_start_time_ = {};
+}
+
 void Scheduler::activate(Operation& operation) {
   if (is_concurrent_) {
     if (check_predecessors<true>(operation)) push_ready<true>(operation);
@@ -320,6 +354,7 @@ Operation* Scheduler::take_operation_of(std::size_t worker_index) {
 Operation* Scheduler::find_operation(std::size_t worker_index) {
   for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
     const std::size_t victim = worker_index + offset - (worker_index + offset < workers_.size() ? 0 : workers_.size());
+    if (offset != 0 && workers_[victim].is_polling.load(std::memory_order_relaxed)) continue;
     if (Operation* operation = take_operation_of(victim)) return operation;
   }
   return nullptr;
@@ -339,7 +374,9 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
 }
 
 std::size_t Scheduler::run_operations(std::size_t limit) {
-  return is_concurrent_ ? run_on_issuer<true>(limit) : run_on_issuer<false>(limit);
+  if (!is_concurrent_) return run_on_issuer<false>(limit);
+  return has_compiled_fragments() ? schedules_.run_issuer_tasks(limit, workers_[0].scratch)
+                                  : run_on_issuer<true>(limit);
 }
 
 void Scheduler::reorder_tasks() {
@@ -383,11 +420,18 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
 
 bool Scheduler::has_event() const {
   const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
-  return can_retire || has_ready_transfers() || has_work() || is_stopping_.load();
+  return can_retire || has_compiled_fragments() || has_ready_transfers() || has_work() || is_stopping_.load();
 }
 
 bool Scheduler::announce_sleep() {
   if (!is_concurrent_) return !has_event();
+  if (has_compiled_fragments()) {
+    const Duration now = get_system_clock().get_time();
+    if (sleep_start_time_ == Duration::zero()) sleep_start_time_ = now;
+    sleep_between_polls(now - sleep_start_time_);
+    schedules_.request_scan();
+    return false;
+  }
   awaited_operation_.store(first_pending_);
   workers_[0].is_sleeping.store(1);
   if (!has_event()) return true;
@@ -395,20 +439,46 @@ bool Scheduler::announce_sleep() {
   return false;
 }
 
-void Scheduler::wait_for_work(Worker& worker, Duration spin_deadline) {
-  while (spin_deadline != Duration::zero()) {
-    for (int count = 0; count < polls_before_stealing; ++count) {
+std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration start_time) {
+  const Worker& worker = workers_[worker_index];
+  const Worker* victim = nullptr;
+  for (Duration check_time = start_time + steal_delay; !is_stopping_.load(std::memory_order_relaxed);) {
+    for (int count = 0; count < polls_per_clock_read; ++count) {
+      if (worker.has_work() || schedules_.has_ready_task(worker_index)) return false;
       pause_processor();
-      if (worker.has_work()) return;
     }
-    if (has_work()) return;
-    if (get_system_clock().get_time() >= spin_deadline) break;
+    const Duration now = get_system_clock().get_time();
+    if (now < check_time) continue;
+    if (victim != nullptr && victim->has_work()) return true;
+    const auto busy_worker = std::ranges::find_if(workers_, &Worker::has_work);
+    victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
+    schedules_.check_issuer(worker_index);
+    if (now - start_time >= max_worker_spin_duration) return std::nullopt;
+    if (now - start_time >= worker_yield_delay) std::this_thread::yield();
+    check_time = now + steal_delay;
+  }
+  return false;
+}
+
+bool Scheduler::wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin) {
+  Worker& worker = workers_[worker_index];
+  if (may_spin) {
+    worker.is_polling.store(true, std::memory_order_relaxed);
+    const std::optional<bool> should_steal = spin_for_work(worker_index, start_time);
+    worker.is_polling.store(false, std::memory_order_relaxed);
+    if (should_steal) return *should_steal;
+  }
+  while (schedules_.has_fragment(worker_index) && !worker.has_work() && !is_stopping_.load()) {
+    if (schedules_.has_ready_task(worker_index)) return false;
+    sleep_between_polls(get_system_clock().get_time() - start_time);
+    schedules_.check_issuer(worker_index);
   }
   sleeping_worker_count_.fetch_add(1);
   worker.is_sleeping.store(1);
-  if (!has_work() && !is_stopping_.load()) worker.is_sleeping.wait(1);
+  if (!has_work() && !schedules_.has_fragment(worker_index) && !is_stopping_.load()) worker.is_sleeping.wait(1);
   worker.is_sleeping.store(0);
   sleeping_worker_count_.fetch_sub(1);
+  return true;
 }
 
 void Scheduler::run_worker(std::size_t worker_index) {
@@ -418,16 +488,16 @@ void Scheduler::run_worker(std::size_t worker_index) {
   bool should_steal = true;
   try {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
-      if (Operation* operation =
-              should_steal || is_depth_first() ? find_operation(worker_index) : take_operation_of(worker_index)) {
-        should_steal = operation->plan->worker != worker_index;
+      if (schedules_.run_tasks(worker_index, worker.scratch, is_stopping_)) {
+        should_steal = false;
+      } else if (Operation* operation = should_steal ? find_operation(worker_index) : take_operation_of(worker_index)) {
+        should_steal = operation->plan->worker != worker_index || is_depth_first();
         run_operation<true>(*operation, worker);
       } else {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;
         worker.idle_time.store(offset, std::memory_order_relaxed);
-        wait_for_work(worker, spin_policy.should_spin(now) ? now + max_worker_spin_duration : Duration::zero());
-        should_steal = true;
+        should_steal = wait_for_work(worker_index, now, spin_policy.should_spin(now));
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
       }
     }

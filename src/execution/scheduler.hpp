@@ -16,6 +16,7 @@
 #include "execution/chain_runner.hpp"
 #include "execution/operation_runner.hpp"
 #include "execution/progress_thread.hpp"
+#include "execution/schedule_runner.hpp"
 #include "execution/spin_policy.hpp"
 #include "execution/task_sampler.hpp"
 #include "execution/transfer_runner.hpp"
@@ -45,6 +46,8 @@ struct alignas(64) Operation : OperationInput {
 /// distance, so a replayed one needs no successor list and no counter: a worker reads the predecessors' states, and
 /// parks the operation on the first unfinished one. The issuing thread is worker 0, makes all calls, and runs all sends
 /// and receives.
+///
+/// The operations of a compiled fragment go to the ScheduleRunner instead. The two kinds are never in flight together.
 class Scheduler {
  public:
   /// `wake_issuer` is called from other threads when the issuing thread has announced that it sleeps.
@@ -88,6 +91,13 @@ class Scheduler {
     worker.queue[worker.unpublished_tail++ & (window_size_ - 1)].store(get_slot(operation), std::memory_order_relaxed);
   }
   void publish();
+  [[nodiscard]] bool has_compiled_fragments() const { return !schedules_.is_drained(); }
+  [[nodiscard]] bool can_add_fragment() const {
+    return has_compiled_fragments() ? !schedules_.is_full() : is_drained();
+  }
+  /// Publishes a fragment that has a Release::worker_schedule, and runs this thread's ready tasks. Only its first
+  /// operation enters the ring, where it stays unfinished until all of them are retired.
+  void add_fragment(const Release& release, std::span<ScheduleRunner::LaunchInput> launches, std::uint64_t position);
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
   [[nodiscard]] bool has_finished_predecessors(const Operation& operation) const {
@@ -121,6 +131,7 @@ class Scheduler {
   [[nodiscard]] bool has_event() const;
   /// Advances get_first_pending().
   void retire_operations() {
+    if (has_compiled_fragments()) return retire_fragments();
     std::uint64_t index = first_pending_;
     while (index != issued_count_ && get_operation(index).is_finished()) ++index;
     first_pending_ = index;
@@ -132,7 +143,8 @@ class Scheduler {
   TaskSampler& create_sampler(Clock& clock) { return sampler_.emplace(clock, workers_.size()); }
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
   [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
-  /// Returns false, and announces nothing, if there is already a reason to wake.
+  /// Returns false, and announces nothing, if there is already a reason to wake. A compiled fragment needs polling, so
+  /// with one in flight it sleeps briefly and returns false.
   bool announce_sleep();
   /// The same for the progress thread.
   bool announce_progress_sleep() {
@@ -181,6 +193,8 @@ class Scheduler {
     std::vector<ReadyEntry> ready;  ///< A heap.
     /// An int is a futex of its own. Waiters on a bool share one, and libstdc++ then wakes all of them.
     alignas(64) std::atomic<int> is_sleeping{0};
+    /// The worker polls its own queues, so no other should take from them.
+    alignas(64) std::atomic<bool> is_polling = false;
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
     std::atomic<std::uint64_t> finished_count = 0;
@@ -188,8 +202,8 @@ class Scheduler {
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
 
-    void count_operation() {
-      finished_count.store(finished_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    void count_operations(std::uint64_t count) {
+      finished_count.store(finished_count.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
     }
     [[nodiscard]] bool has_work() const { return ready_count.load() != 0 || head.load() < tail.load(); }
   };
@@ -235,7 +249,11 @@ class Scheduler {
   void wake_for_work(std::size_t worker_index);
   void start_threads();
   void run_worker(std::size_t worker_index);
-  void wait_for_work(Worker& worker, Duration spin_deadline);
+  void retire_fragments();
+  /// Returns whether the worker should steal next.
+  bool wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin);
+  /// Returns nothing after `max_worker_spin_duration`, and otherwise as wait_for_work.
+  std::optional<bool> spin_for_work(std::size_t worker_index, Duration start_time);
 
   OperationRunner& runner_;
   std::function<void()> wake_issuer_;
@@ -257,12 +275,14 @@ class Scheduler {
   ChainRunner chains_;
   std::vector<std::string> messages_;
   std::vector<Worker> workers_;
+  ScheduleRunner schedules_;
   std::unique_ptr<ProgressThread> progress_thread_;
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
   std::optional<std::uint64_t> cached_tile_;  ///< The encoded placement of the last task, if its tile is large.
   bool is_ordered_by_tile_ = false;
+  Duration sleep_start_time_{};  ///< Zero unless this thread has slept since a compiled fragment was last retired.
   std::vector<std::uint64_t> transfer_batch_;  ///< Empty outside of run_ready_transfers().
 
   alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;

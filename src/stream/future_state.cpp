@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
 #include "data/bytes.hpp"
 #include "reprise/detail/issue_state.hpp"
@@ -27,7 +28,7 @@ void FutureState::throw_missing() const {
 }
 
 void FutureState::set_ready() {
-  is_ready = true;
+  std::atomic_ref(is_ready).store(true, std::memory_order_release);  // The workers of a compiled fragment poll it.
   if (waiters.empty()) return;
   for (const auto& waiter : std::exchange(waiters, {})) waiter();
 }

@@ -17,6 +17,7 @@
 namespace reprise {
 
 class FutureReference;
+class ResultBuffer;
 
 using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -27,6 +28,8 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   static constexpr std::string_view overflow_marker = "!";
 
   ElementType type;
+  /// Of a list or its reduction, while a compiled fragment has the values. Only valid while `is_ready` is false.
+  ResultBuffer* result_buffer = nullptr;
 
   bool is_ready = false;     ///< `value` is complete on this node.
   bool is_expected = false;  ///< This node has arranged to receive the value from its owner.

@@ -55,6 +55,7 @@ struct RuntimeOptions {
   std::uint32_t mean_trace_weight = 2048;  ///< A trace has at least 12 times this many launches.
   bool is_hash_constant = false;           ///< Every token hashes alike, so only exact comparison tells launches apart.
   bool is_replay_disabled = false;         ///< This node analyzes everything, with unchanged boundaries. May differ.
+  bool is_compilation_forced = false;      ///< Compiled schedules run even where they are slower. May differ.
   Duration analysis_delay{0};              ///< Added for each task that this node analyzes and runs. May differ.
   std::uint64_t initial_position = 0;      ///< First value of the stream position and the operation counter.
 };
@@ -72,6 +73,7 @@ struct NodeReport {
   std::uint64_t tasks_analyzed = 0;  ///< Among the tasks that this node runs.
   std::uint64_t tasks_replayed = 0;
   std::uint64_t tasks_with_stored_rounds = 0;  ///< Among those. It is not sent to the agent.
+  std::uint64_t tasks_compiled = 0;            ///< Likewise.
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
   MigrationTotals migrations{};

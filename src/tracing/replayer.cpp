@@ -12,6 +12,8 @@ constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
 constexpr std::uint64_t max_linked_trace_period = 256;
 /// Fragments that are tested for an unused recording before a new one is refused.
 constexpr int max_spared_count = 8;
+/// Each change between compiled and other fragments drains the node, which pays only for several of them.
+constexpr std::uint64_t min_compilable_count = 4;
 
 }  // namespace
 
@@ -51,6 +53,15 @@ Recording* Replayer::analyze_fragment(Fragment& fragment) {
   return fragment.compiled.insert(fragment.compiled.begin(), std::move(recording))->get();
 }
 
+const WorkerSchedule* Replayer::find_worker_schedule(Recording& recording, bool is_replayed) {
+  const Recording* previous = std::exchange(compiled_recording_, nullptr);
+  compilable_count_ = is_replayed && compiler_.can_compile(recording) ? compilable_count_ + 1 : 0;
+  if (compilable_count_ < min_compilable_count || !options_.should_compile(recording)) return nullptr;
+  leave_trace();
+  compiled_recording_ = &recording;
+  return &compiler_.get_schedule(recording, previous);
+}
+
 Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint64_t first_operation) {
   if (occurrence.starts_trace) {
     members_.clear();
@@ -76,6 +87,10 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   if (std::exchange(recording->write_version, write_version_) != write_version_) {
     for (Tile* tile : recording->written_tiles) tile->is_saved = false;
   }
+  if (options_.should_compile) {
+    release.worker_schedule = find_worker_schedule(*recording, release.is_replayed);
+    if (release.worker_schedule != nullptr) return release;
+  }
 
   if (trace_links_ != nullptr && (members_.size() == trace_links_->recording_ids.size() ||
                                   trace_links_->recording_ids[members_.size()] != recording->id)) {
@@ -89,7 +104,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
 }
 
 void Replayer::end_fragment(const Tracer::Occurrence& occurrence, Tracer& tracer) {
-  if (trace_links_ == nullptr && !recording_->operations.empty()) {
+  if (trace_links_ == nullptr && compiled_recording_ == nullptr && !recording_->operations.empty()) {
     recording_->links.apply_exit(first_operation_, options_.get_first_pending());
   }
   if (linking_) continue_linking(recording_->operations.size());
@@ -123,6 +138,7 @@ void Replayer::leave_trace() {
   apply_deferred_exits();
   is_composable_ = false;
   linking_.reset();
+  compiled_recording_ = nullptr;
 }
 
 /// A trace is linked once two consecutive occurrences, close enough together, have used the same recordings.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "analysis/analyzer.hpp"
+#include "analysis/worker_schedule.hpp"
 #include "tracing/tracer.hpp"
 
 namespace reprise {
@@ -20,6 +21,9 @@ class Replayer {
     /// Takes over memory that operations in flight may still use.
     std::function<void(std::shared_ptr<void>)> retain;
     std::function<std::uint64_t()> get_first_pending;
+    std::uint32_t worker_count = 1;
+    /// Whether a recording that can be compiled for the workers should be. If empty, none is.
+    std::function<bool(const Recording&)> should_compile{};
   };
 
   Replayer(Analyzer& analyzer, const LocalData& local_data, Options options)
@@ -41,6 +45,7 @@ class Replayer {
   /// the first release of each recording clears Tile::is_saved of the tiles that it writes.
   void prepare_snapshots() {
     apply_deferred_exits();
+    compiled_recording_ = nullptr;
     ++write_version_;
   }
 
@@ -62,6 +67,8 @@ class Replayer {
   /// Brings the invalidations of `recording` up to date. Returns whether that needed no analysis.
   bool update_invalidations(Fragment& fragment, Recording& recording);
   Recording* analyze_fragment(Fragment& fragment);
+  /// Returns null if the dynamic scheduler must run `recording`.
+  const WorkerSchedule* find_worker_schedule(Recording& recording, bool is_replayed);
   void discard_recording(std::shared_ptr<Recording> recording);
   void apply_deferred_exits();
   void start_linking(Trace& trace, Tracer& tracer);
@@ -75,6 +82,11 @@ class Replayer {
   Options options_;
   DependenceGraphBuilder linker_{DependenceGraphBuilder::Scope::trace, options_.window_size};
   std::optional<Linking> linking_;
+  ScheduleCompiler compiler_{options_.worker_count, options_.window_size};
+  std::uint64_t compilable_count_ = 0;  ///< The latest consecutive fragments that could be compiled.
+  /// The recording of the last fragment with operations, if that was compiled and no plan has been freed since. A
+  /// compiled fragment bypasses the histories, because it finishes before any other kind of operation is issued.
+  const Recording* compiled_recording_ = nullptr;
   std::size_t recording_bytes_ = 0;
   std::size_t link_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;

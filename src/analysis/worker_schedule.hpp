@@ -1,0 +1,82 @@
+// A recording compiled for the workers of one node.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "analysis/recording.hpp"
+
+namespace reprise {
+
+struct alignas(64) ResultLine {
+  std::array<std::uint64_t, 8> words{};
+};
+
+/// Where the points of one index launch store their results. Each worker has cache lines of its own. They start with a
+/// stamp, which it sets after its last point. Offsets are in bytes.
+struct alignas(64) ResultLayout {
+  std::vector<std::uint32_t> stamp_offsets;  ///< One for each worker that has a point.
+  std::vector<std::uint32_t> value_offsets;  ///< One for each point.
+  std::size_t line_count = 0;
+  /// The issuing thread's pool of buffers with this layout.
+  alignas(64) std::vector<std::vector<ResultLine>> free_buffers;
+};
+
+/// Each worker's tasks of a recording in program order, and the waits between workers. The waits are exact for the
+/// recording and for the one before it. All earlier ones must have finished.
+struct WorkerSchedule {
+  static constexpr std::uint32_t no_offset = ~std::uint32_t{0};
+  static constexpr std::uint64_t no_recording = ~std::uint64_t{0};
+
+  /// `worker` must have finished the operation at `offset` from the recording's first one.
+  struct Wait {
+    std::uint32_t worker;
+    std::int32_t offset;
+  };
+  struct Step {
+    const OperationPlan* plan;
+    std::uint32_t offset;                    ///< In Recording::operations.
+    std::uint32_t wait_end;                  ///< Its waits follow those of the previous step.
+    std::uint32_t value_offset = no_offset;  ///< Set if its launch has a ResultLayout.
+    std::uint32_t stamp_offset = no_offset;  ///< Set for the worker's last point of such a launch.
+  };
+  struct Lane {
+    std::vector<Step> steps;
+    std::vector<Wait> waits;
+  };
+  /// An index launch with results.
+  struct ListLaunch {
+    std::uint32_t record_index;
+    std::uint32_t point_count;
+    std::shared_ptr<ResultLayout> layout;  ///< Null if the results are large, or vary in size.
+  };
+
+  /// With no_recording, all earlier operations must have finished.
+  std::uint64_t previous_recording_id = no_recording;
+  std::uint32_t record_count = 0;
+  std::vector<Lane> lanes;  ///< One for each worker.
+  std::vector<ListLaunch> list_launches;
+};
+
+/// Builds WorkerSchedules, and caches them in their recordings. It must not run during an analysis.
+class ScheduleCompiler {
+ public:
+  ScheduleCompiler(std::uint32_t worker_count, std::uint32_t window_size)
+      : worker_count_(worker_count), window_size_(window_size) {}
+
+  /// Whether `recording` consists only of tasks that need no service of the issuing thread.
+  [[nodiscard]] bool can_compile(Recording& recording) const;
+  /// `previous` is the recording whose operations directly precede those of `recording`, or null if that is unknown.
+  const WorkerSchedule& get_schedule(Recording& recording, const Recording* previous);
+
+ private:
+  std::shared_ptr<WorkerSchedule> compile_schedule(const Recording& recording, const Recording* previous);
+
+  std::uint32_t worker_count_;
+  std::uint32_t window_size_;
+  DependenceGraphBuilder linker_{DependenceGraphBuilder::Scope::fragment, window_size_};
+};
+
+}  // namespace reprise

@@ -1,0 +1,200 @@
+#include "execution/schedule_runner.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace reprise {
+namespace {
+
+/// A lane keeps at least this many results of reductions, since several launches often take the same one.
+constexpr std::size_t min_folded_future_count = 4;
+/// Reading the counters of all lanes slows them, so only every so many calls do that while lane 0 is busy.
+constexpr std::uint64_t lane_scan_period = 32;
+
+}  // namespace
+
+void ScheduleRunner::publish_fragment(const WorkerSchedule& schedule, std::span<LaunchInput> launches,
+                                      std::uint64_t first_operation, std::uint64_t position) {
+  for (const WorkerSchedule::ListLaunch& launch : schedule.list_launches) {
+    LaunchInput& input = launches[launch.record_index];
+    FutureState& list = get_state(input.record->result);
+    list.is_ready = false;
+    list.pending_point_count += launch.point_count;
+    if (launch.layout) input.results = &buffers_.emplace_back(launch.layout, list, published_count_);
+  }
+  Entry& entry = entries_[published_count_ % max_entry_count];
+  entry.schedule = &schedule;
+  entry.launches = launches.data();
+  entry.first_operation = first_operation;
+  entry.position = position;
+  entry.sequence_number.store(++published_count_);
+}
+
+std::uint64_t ScheduleRunner::count_finished_fragments() const {
+  std::uint64_t count = ~std::uint64_t{0};
+  for (const Lane& lane : lanes_) count = std::min(count, lane.finished_count.load(std::memory_order_acquire));
+  return count;
+}
+
+std::uint64_t ScheduleRunner::retire_fragments(std::uint64_t issued_count) {
+  const bool should_scan =
+      lanes_[0].finished_count.load(std::memory_order_relaxed) == published_count_ || calls_until_scan_ == 0;
+  calls_until_scan_ = should_scan ? lane_scan_period : calls_until_scan_ - 1;
+  retired_count_ = std::max(retired_count_, should_scan ? count_finished_fragments()
+                                                        : lanes_[0].common_count.load(std::memory_order_acquire));
+  while (reader_counts_.size() != buffers_.size() &&
+         buffers_[reader_counts_.size()].get_fragment_index() < retired_count_) {
+    reader_counts_.push_back(published_count_);  // Later fragments find the futures ready.
+    buffers_[reader_counts_.size() - 1].complete_futures(addresses_);
+  }
+  for (; !reader_counts_.empty() && reader_counts_.front() <= retired_count_; reader_counts_.pop_front())
+    buffers_.pop_front();
+  return is_drained() ? issued_count : entries_[retired_count_ % max_entry_count].first_operation;
+}
+
+FutureState* ScheduleRunner::resolve_future(Lane& lane, FutureState& future) {
+  if (std::atomic_ref(future.is_ready).load(std::memory_order_acquire)) return &future;
+  const ResultBuffer* buffer = future.result_buffer;
+  if (buffer == nullptr) return nullptr;
+  FoldedFuture* oldest = nullptr;
+  for (FoldedFuture& folded : lane.folded_futures) {
+    if (folded.state.position == future.position) {
+      folded.last_use = lane.launch_count;
+      return &folded.state;
+    }
+    if (oldest == nullptr || folded.last_use < oldest->last_use) oldest = &folded;
+  }
+  if (!buffer->is_complete()) return nullptr;
+  if (buffer->get_worker_count() == lanes_.size() &&
+      buffer->get_fragment_index() > lane.common_count.load(std::memory_order_relaxed))
+    lane.common_count.store(buffer->get_fragment_index(), std::memory_order_release);
+  if (lane.folded_futures.size() < min_folded_future_count || oldest->last_use == lane.launch_count)
+    oldest = &lane.folded_futures.emplace_back();
+  oldest->last_use = lane.launch_count;
+  oldest->state.position = future.position;
+  oldest->state.type = future.type;
+  oldest->state.value = buffer->fold_results(lane.addresses);
+  return &oldest->state;
+}
+
+bool ScheduleRunner::resolve_record(Lane& lane, const detail::LaunchRecord& record) {
+  lane.record = &record;
+  if (record.future_count == 0) return true;
+  lane.futures.clear();
+  for (detail::FutureHeader* future : record.get_futures()) {
+    if (lane.futures.emplace_back(resolve_future(lane, get_state(future))) == nullptr) return false;
+  }
+  ++lane.launch_count;
+  if (std::ranges::equal(lane.futures, record.get_futures())) return true;
+  const auto* begin = reinterpret_cast<const std::byte*>(&record);
+  const std::byte* first =
+      record.predicate_count == 0
+          ? begin
+          : reinterpret_cast<const detail::PredicateRecord*>(begin)[-1].get_default_result().data();
+  lane.record_copy.assign(first, record.get_arguments() + record.argument_size);
+  std::byte* copy = lane.record_copy.data() + (begin - first);
+  std::memcpy(copy + sizeof record, lane.futures.data(), std::span(lane.futures).size_bytes());
+  lane.record = reinterpret_cast<const detail::LaunchRecord*>(copy);
+  return true;
+}
+
+void ScheduleRunner::finish_fragment(Lane& lane) {
+  lane.step_index = lane.wait_index = 0;
+  lane.record_index = no_record;
+  lane.finished_count.store(lane.finished_count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+const ScheduleRunner::Entry* ScheduleRunner::find_ready_step(std::size_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  const Entry* entry = nullptr;
+  while ((entry = find_entry(lane)) != nullptr && entry->schedule->lanes[lane_index].steps.empty())
+    finish_fragment(lane);
+  if (entry == nullptr) return nullptr;
+  const auto& [steps, waits] = entry->schedule->lanes[lane_index];
+  const WorkerSchedule::Step& step = steps[lane.step_index];
+  if (const std::uint32_t record_index = step.plan->record_index; record_index != lane.record_index) {
+    if (!resolve_record(lane, *entry->launches[record_index].record)) return nullptr;
+    lane.record_index = record_index;
+  }
+  if (lane.step_index == 0) {
+    const bool is_barrier = entry->schedule->previous_recording_id == WorkerSchedule::no_recording;
+    const std::uint64_t fragment_index = lane.finished_count.load(std::memory_order_relaxed);
+    const auto is_sufficient = [&](std::uint64_t count) { return count + (is_barrier ? 0 : 1) >= fragment_index; };
+    if (!is_sufficient(lane.common_count.load(std::memory_order_relaxed))) {
+      const std::uint64_t count = count_finished_fragments();
+      if (!is_sufficient(count)) return nullptr;
+      lane.common_count.store(count, std::memory_order_release);
+    }
+  }
+  bool is_ready = true;  // Without an early exit, the cache misses overlap.
+  for (const auto [worker, offset] : std::span(waits).first(step.wait_end).subspan(lane.wait_index))
+    is_ready &= lanes_[worker].operation_end.load(std::memory_order_acquire) > entry->first_operation + offset;
+  if (!is_ready) return nullptr;
+  lane.wait_index = step.wait_end;
+  return entry;
+}
+
+bool ScheduleRunner::run_step(std::size_t lane_index, WorkerScratch& scratch) {
+  const Entry* entry = find_ready_step(lane_index);
+  if (entry == nullptr) return false;
+  Lane& lane = lanes_[lane_index];
+  const std::span steps = entry->schedule->lanes[lane_index].steps;
+  const WorkerSchedule::Step& step = steps[lane.step_index];
+  const OperationInput input{step.plan, lane.record, entry->position + step.plan->position_offset};
+  if (step.plan->is_plain) {
+    OperationRunner::run_plain_task(input);
+  } else {
+    ResultBuffer* results = entry->launches[step.plan->record_index].results;
+    runner_.run_task(input, scratch, results != nullptr ? results->get_address(step.value_offset) : nullptr);
+    if (step.stamp_offset != WorkerSchedule::no_offset) results->set_stamp(step.stamp_offset);
+  }
+  lane.operation_end.store(entry->first_operation + step.offset + 1, std::memory_order_release);
+  if (++lane.step_index == steps.size()) finish_fragment(lane);
+  return true;
+}
+
+// After an exception the lane stays locked, so the task that has failed does not run again.
+std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& scratch) {
+  const auto count_poll = [this] {
+    issuer_poll_count_.store(issuer_poll_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  };
+  count_poll();
+  if (is_issuer_lane_locked_.exchange(true, std::memory_order_acquire)) return 0;
+  std::size_t count = 0;
+  while (count < limit && run_step(0, scratch)) ++count;
+  count_poll();
+  is_issuer_lane_locked_.store(false, std::memory_order_release);
+  return count;
+}
+
+void ScheduleRunner::check_issuer(std::size_t worker_index) {
+  if (!is_substitute(worker_index)) return;
+  const std::uint64_t poll_count = issuer_poll_count_.load(std::memory_order_relaxed);
+  is_issuer_absent_ = std::exchange(checked_poll_count_, poll_count) == poll_count;
+}
+
+bool ScheduleRunner::lock_abandoned_lane() {
+  is_issuer_absent_ = is_issuer_absent_ && issuer_poll_count_.load(std::memory_order_relaxed) == checked_poll_count_;
+  return is_issuer_absent_ && find_entry(lanes_[0]) != nullptr &&
+         !is_issuer_lane_locked_.load(std::memory_order_relaxed) &&
+         !is_issuer_lane_locked_.exchange(true, std::memory_order_acquire);
+}
+
+bool ScheduleRunner::has_ready_task(std::size_t worker_index) {
+  if (find_ready_step(worker_index) != nullptr) return true;
+  if (!is_substitute(worker_index) || !lock_abandoned_lane()) return false;
+  const bool is_ready = find_ready_step(0) != nullptr;
+  is_issuer_lane_locked_.store(false, std::memory_order_release);
+  return is_ready;
+}
+
+bool ScheduleRunner::run_tasks(std::size_t worker_index, WorkerScratch& scratch, const std::atomic<bool>& is_stopping) {
+  bool has_run = false;
+  while (!is_stopping.load(std::memory_order_relaxed) && run_step(worker_index, scratch)) has_run = true;
+  if (!is_substitute(worker_index) || !lock_abandoned_lane()) return has_run;
+  while (!is_stopping.load(std::memory_order_relaxed) && run_step(0, scratch)) has_run = true;
+  is_issuer_lane_locked_.store(false, std::memory_order_release);
+  return has_run;
+}
+
+}  // namespace reprise

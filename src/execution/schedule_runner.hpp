@@ -1,0 +1,131 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "execution/operation_runner.hpp"
+#include "execution/result_buffer.hpp"
+
+namespace reprise {
+
+/// Runs compiled fragments. The issuing thread publishes one entry for each, and every worker follows its *lane* of the
+/// entry's WorkerSchedule. Workers wait for one another by polling, and take no lock.
+///
+/// Lane 0 belongs to the issuing thread. While the program computes, the last worker runs that lane too.
+class ScheduleRunner {
+ public:
+  /// What one instance of a launch adds to the schedule.
+  struct LaunchInput {
+    const detail::LaunchRecord* record = nullptr;
+    ResultBuffer* results = nullptr;
+  };
+
+  ScheduleRunner(std::size_t worker_count, OperationRunner& runner)
+      : runner_(runner), lanes_(worker_count), entries_(worker_count > 1 ? max_entry_count : 0) {}
+
+  // Only the issuing thread calls these.
+
+  [[nodiscard]] bool is_drained() const { return retired_count_ == published_count_; }
+  [[nodiscard]] bool is_full() const { return published_count_ - retired_count_ == entries_.size(); }
+  /// `launches` has the records, and must stay valid until the fragment is retired. All operations before
+  /// `first_operation` that belong to no compiled fragment must have finished.
+  void publish_fragment(const WorkerSchedule& schedule, std::span<LaunchInput> launches, std::uint64_t first_operation,
+                        std::uint64_t position);
+  /// Runs up to `limit` tasks of lane 0, and returns their number.
+  std::size_t run_issuer_tasks(std::size_t limit, WorkerScratch& scratch);
+  /// Completes the futures of finished fragments. Returns the first operation of the oldest other one, or else
+  /// `issued_count`.
+  std::uint64_t retire_fragments(std::uint64_t issued_count);
+  /// Makes the next call of retire_fragments exact. Otherwise a few calls may miss a fragment that has finished.
+  void request_scan() { calls_until_scan_ = 0; }
+
+  // Worker `worker_index`, which is not 0, calls these.
+
+  /// Whether the worker must keep polling, since nothing wakes it for a fragment that is already published.
+  [[nodiscard]] bool has_fragment(std::size_t worker_index) const {
+    return find_entry(lanes_[worker_index]) != nullptr || (is_substitute(worker_index) && find_entry(lanes_[0]));
+  }
+  bool has_ready_task(std::size_t worker_index);
+  /// Runs the tasks that are ready, and returns whether there were any. `is_stopping` ends the call early.
+  bool run_tasks(std::size_t worker_index, WorkerScratch& scratch, const std::atomic<bool>& is_stopping);
+  /// An idle worker calls this periodically. Lane 0 is taken over if the issuing thread has not polled it in between.
+  void check_issuer(std::size_t worker_index);
+
+ private:
+  static constexpr std::size_t max_entry_count = 256;
+  static constexpr std::uint32_t no_record = ~std::uint32_t{0};
+
+  struct alignas(64) Entry {
+    std::atomic<std::uint64_t> sequence_number = 0;  ///< 1 + the index of the fragment.
+    const WorkerSchedule* schedule = nullptr;
+    const LaunchInput* launches = nullptr;
+    std::uint64_t first_operation = 0;
+    std::uint64_t position = 0;
+  };
+  /// A lane's own result of a reduction whose future was not ready.
+  struct FoldedFuture {
+    FutureState state;
+    std::uint64_t last_use = 0;  ///< A value of Lane::launch_count.
+  };
+  // Members are grouped on cache lines by the threads that read them.
+  struct Lane {  // NOLINT(clang-analyzer-optin.performance.Padding)
+    /// Its operations before this index have finished.
+    alignas(128) std::atomic<std::uint64_t> operation_end = 0;
+    alignas(128) std::atomic<std::uint64_t> finished_count = 0;  ///< Of fragments.
+    /// All lanes are known to have finished this many fragments.
+    alignas(128) std::atomic<std::uint64_t> common_count = 0;
+    std::uint32_t step_index = 0;
+    std::uint32_t wait_index = 0;
+    std::uint32_t record_index = no_record;        ///< Of `record`.
+    const detail::LaunchRecord* record = nullptr;  ///< The launch's own, or a copy that refers to `folded_futures`.
+    std::uint64_t launch_count = 0;
+    std::vector<std::byte> record_copy;
+    std::deque<FoldedFuture> folded_futures;
+    std::vector<detail::FutureHeader*> futures;
+    std::vector<const char*> addresses;
+  };
+
+  [[nodiscard]] bool is_substitute(std::size_t worker_index) const { return worker_index + 1 == lanes_.size(); }
+  /// The entry of the lane's next fragment, or null if that is not published.
+  [[nodiscard]] const Entry* find_entry(const Lane& lane) const {
+    const std::uint64_t index = lane.finished_count.load(std::memory_order_relaxed);
+    const Entry& entry = entries_[index % max_entry_count];
+    return entry.sequence_number.load() == index + 1 ? &entry : nullptr;
+  }
+  [[nodiscard]] std::uint64_t count_finished_fragments() const;
+  /// Returns null while the value is not available.
+  FutureState* resolve_future(Lane& lane, FutureState& future);
+  /// Sets Lane::record, or returns false if a future of `record` is not available.
+  bool resolve_record(Lane& lane, const detail::LaunchRecord& record);
+  /// Returns the entry of the lane's next step if that can run, and otherwise null.
+  const Entry* find_ready_step(std::size_t lane_index);
+  /// Returns false if no step is ready.
+  bool run_step(std::size_t lane_index, WorkerScratch& scratch);
+  static void finish_fragment(Lane& lane);
+  /// Whether the substitute may run lane 0, which it then has locked.
+  bool lock_abandoned_lane();
+
+  OperationRunner& runner_;
+  std::vector<Lane> lanes_;
+  std::vector<Entry> entries_;
+
+  alignas(64) std::uint64_t published_count_ = 0;
+  std::uint64_t retired_count_ = 0;
+  std::uint64_t calls_until_scan_ = 0;
+  std::deque<ResultBuffer> buffers_;
+  /// For each buffer whose futures are complete: the fragments that may read it.
+  std::deque<std::uint64_t> reader_counts_;
+  std::vector<const char*> addresses_;
+
+  alignas(64) std::atomic<bool> is_issuer_lane_locked_ = false;
+  std::atomic<std::uint64_t> issuer_poll_count_ = 0;
+
+  // Only the substitute uses these.
+  alignas(64) std::uint64_t checked_poll_count_ = 0;
+  bool is_issuer_absent_ = false;
+};
+
+}  // namespace reprise

@@ -1,0 +1,49 @@
+// The choice between compiled schedules and the dynamic scheduler, with a simulated clock.
+#include "execution/schedule_selector.hpp"
+
+#include <gtest/gtest.h>
+
+namespace reprise::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ScheduleSelection : public ::testing::Test {
+ protected:
+  /// Issues launches of `task_count` tasks for 20 s. Returns the percentage of that time in compiled schedules.
+  std::int64_t measure_compiled_percent(Duration dynamic_duration, Duration compiled_duration,
+                                        std::uint64_t task_count = 16) {
+    Duration compiled_time{};
+    for (const Duration end_time = now_ + 20s; now_ < end_time; retired_count_ += task_count) {
+      const bool is_compiled = selector_.should_compile(now_, retired_count_, task_count, 1);
+      now_ += is_compiled ? compiled_duration : dynamic_duration;
+      if (is_compiled) compiled_time += compiled_duration;
+    }
+    return 100 * compiled_time / 20s;
+  }
+
+ private:
+  ScheduleSelector selector_{16};
+  Duration now_ = 1h;
+  std::uint64_t retired_count_ = 0;
+};
+
+TEST_F(ScheduleSelection, FollowsTheFasterScheduler) {
+  EXPECT_GE(measure_compiled_percent(60us, 30us), 99);
+  EXPECT_LE(measure_compiled_percent(60us, 120us), 1);
+  EXPECT_GE(measure_compiled_percent(60us, 30us), 59);
+  EXPECT_GE(measure_compiled_percent(60us, 30us), 99);
+}
+
+TEST_F(ScheduleSelection, NoticesThatTheDynamicSchedulerHasBecomeFaster) {
+  EXPECT_GE(measure_compiled_percent(150us, 60us), 99);
+  EXPECT_LE(measure_compiled_percent(30us, 60us), 42);
+  EXPECT_LE(measure_compiled_percent(30us, 60us), 1);
+}
+
+TEST_F(ScheduleSelection, NeverCompilesLongTasks) { EXPECT_EQ(measure_compiled_percent(2ms, 1ms), 0); }
+
+TEST_F(ScheduleSelection, NeverCompilesSingleLaunches) { EXPECT_EQ(measure_compiled_percent(50us, 20us, 1), 0); }
+
+}  // namespace
+}  // namespace reprise::testing
