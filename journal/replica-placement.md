@@ -37,7 +37,7 @@ because `--nodes` may go through the hosts twice.
 
 - A checkpoint does not wait for a distant node that is slow or full. Three copies then suffice, and each later checkpoint tries again.
   Otherwise one paused spare would stop all checkpoints.
-- A third failure domain. With domains of 100, 100 and 1 machines, the single one would hold a copy of everything. The groups
+- A third failure domain, at first; journal/membership.md has the present rule. With domains of 100, 100 and 1 machines, the single one would hold a copy of everything. The groups
   are formed domain by domain, so they have three domains when the domains are of equal size.
 
 ## Failure domains

@@ -21,6 +21,7 @@ enum class Operation : std::uint8_t {
   forward,        ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
   find_file,      ///< Returns "1" if the path in the data exists on the server's machine, and else "0".
   check_release,  ///< Returns up to which position the output files of the epoch of `pack` are released, or fails.
+  get_quorum,     ///< Returns the Quorum of the newest membership that the server's agent knows.
   // Refused if `epoch` is stale.
   check_epoch,
   write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.
@@ -61,7 +62,7 @@ inline bool is_missing_copy_message(std::string_view message) {
 struct PeerEntry : StoragePeer {
   static auto get_fields(auto& self) {
     return std::tie(self.id, self.machine, self.address.host, self.address.port, self.machine_index, self.machine_count,
-                    self.domain);
+                    self.domain, self.required_domain_count, self.is_leaving);
   }
 };
 

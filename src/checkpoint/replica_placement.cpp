@@ -9,9 +9,6 @@
 namespace reprise::storage {
 namespace {
 
-/// A third domain is not required, because a small one would have to hold a copy of everything.
-constexpr std::size_t required_domain_count = 2;
-
 using Machine = std::vector<const StoragePeer*>;
 
 /// The number of different values of `key` among `peers`, up to `max_count`.
@@ -82,7 +79,8 @@ Spread measure_spread(std::span<const StoragePeer> peers) {
   std::size_t adjacent_count = indices.back() - indices.front() + 1;
   for (std::size_t index = 1; index < indices.size(); ++index)
     adjacent_count = std::min(adjacent_count, machine_count - (indices[index] - indices[index - 1]) + 1);
-  return {count_required_copies(peers), count_distinct(peers, &StoragePeer::domain, required_domain_count),
+  return {count_required_copies(peers),
+          count_distinct(peers, &StoragePeer::domain, peers.front().required_domain_count),
           std::min(adjacent_count, count_max_adjacent_losses(peers.front()) + 1)};
 }
 
@@ -119,13 +117,19 @@ ReplicaPlacement::ReplicaPlacement(std::span<const StoragePeer> members, std::ui
 void ReplicaPlacement::set_spares(std::span<const StoragePeer> spares) {
   peers_.resize(member_count_);
   peers_.insert(peers_.end(), spares.begin(), spares.end());
+  // The membership may have changed since the members were listed.
+  for (StoragePeer& spare : std::span(peers_).subspan(member_count_)) {
+    spare.machine_count = peers_.front().machine_count;
+    spare.required_domain_count = peers_.front().required_domain_count;
+    spare.machine_index %= spare.machine_count;
+  }
   peer_spread_ = measure_spread(peers_);
 }
 
 bool ReplicaPlacement::are_members_sufficient() const {
   const StoragePeer& self = peers_.front();
   return member_spread_.machine_count == replication_factor &&
-         (member_spread_.domain_count == required_domain_count || self.domain.empty()) &&
+         (member_spread_.domain_count == self.required_domain_count || self.domain.empty()) &&
          (member_spread_.adjacent_count > count_max_adjacent_losses(self) || self.machine_count == 1);
 }
 
@@ -142,9 +146,13 @@ const StoragePeer* ReplicaPlacement::find_next_server(std::vector<StoragePeer> h
   Spread best_spread = holder_spread;
   for (auto peer = peers_.begin(); peer != peers_.end() && best_spread != peer_spread_; ++peer) {
     if (std::ranges::count(holders, peer->machine, &StoragePeer::machine) != 0 || !is_eligible(peer->id)) continue;
-    if (is_any_machine_enough) return &*peer;
     holders.push_back(*peer);
-    if (const Spread spread = measure_spread(holders); spread > best_spread) {
+    const Spread spread = measure_spread(holders);
+    // Each further copy adds at most one domain.
+    if (is_any_machine_enough &&
+        spread.domain_count + peer_spread_.machine_count >= peer_spread_.domain_count + spread.machine_count)
+      return &*peer;
+    if (spread > best_spread) {
       best_peer = &*peer;
       best_spread = spread;
     }

@@ -74,14 +74,22 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
   std::erase_if(excluded_spares_, [this](const auto& entry) { return entry.second <= clock_.get_time(); });
   std::vector<StoragePeer> spares;
+  leaving_spares_.clear();
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
-    if (!member_ids.contains(peer.id) && !excluded_spares_.contains(peer.id)) spares.push_back(peer);
+    if (member_ids.contains(peer.id) || excluded_spares_.contains(peer.id)) continue;
+    (peer.is_leaving ? leaving_spares_ : spares).push_back(peer);
   }
   placement_.set_spares(spares);
   index_peers();
   required_copy_count_ = placement_.get_required_copy_count();
   are_peers_current_ = true;
   return peers_;
+}
+
+std::vector<StoragePeer> ReplicatedStore::list_sources() {
+  std::vector<StoragePeer> sources = get_peers();
+  sources.insert(sources.end(), leaving_spares_.begin(), leaving_spares_.end());
+  return sources;
 }
 
 bool ReplicatedStore::update_required_copy_count() {
@@ -260,7 +268,7 @@ void ReplicatedStore::remove_copies(std::span<const Pack> packs) {
 bool ReplicatedStore::is_released(const Pack& pack) {
   if (!pack.id.is_output()) return false;
   if (!released_positions_.contains(pack.id.epoch)) {
-    std::vector<StoragePeer> servers = get_peers();
+    std::vector<StoragePeer> servers = list_sources();
     std::erase_if(servers,
                   [&](const StoragePeer& peer) { return peer.id != get_self().id && !is_holder(pack, peer.id); });
     std::optional<std::uint64_t> position;
@@ -275,7 +283,7 @@ bool ReplicatedStore::is_released(const Pack& pack) {
 Reply ReplicatedStore::download_pack(const Pack& pack) {
   std::string content;
   Request request{.operation = Operation::read_chunk, .pack = pack};
-  const std::vector<StoragePeer>& peers = get_peers();
+  const std::vector<StoragePeer> peers = list_sources();
   const auto is_valid = [&](std::string_view first_chunk) {
     content = first_chunk;
     for (Request next = request; (next.index = content.size()) < pack.size;) {
@@ -337,7 +345,7 @@ void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block>
       if (before_attempt) before_attempt();
       if (auto own_bytes = read_own_copy(request.pack, batch)) return Reply{true, std::move(*own_bytes)};
       // Directories move only between epochs.
-      const auto servers = request.pack.id.epoch == options_.epoch ? list_holders({&request.pack, 1}) : get_peers();
+      const auto servers = request.pack.id.epoch == options_.epoch ? list_holders({&request.pack, 1}) : list_sources();
       std::string content;
       const auto is_valid = [&](std::string_view data) {
         content = should_compress_ ? decompress_data(data) : std::string(data);
@@ -409,30 +417,33 @@ void ReplicatedStore::check_epoch() {
   retry_until_success("publishing an output file", [this] { return check_epoch_with_quorum(); });
 }
 
-bool ReplicatedStore::is_quorum(const std::set<NodeId>& ids) const {
-  return 2 * ids.size() + ids.count(0) > std::max<std::size_t>(options_.agent_count, options_.members.size());
+Quorum ReplicatedStore::fetch_quorum() {
+  const Reply reply = channel_.call(get_self(), {.operation = Operation::get_quorum});
+  return reply.is_success ? decode<Quorum>(reply.data) : Quorum{};
 }
 
-// Any minority may be paused or cut off while the other nodes form a new epoch. Two quorums have a node in common.
+// Any minority may be paused or cut off while the other nodes form a new epoch. Two quorums have a node in common, also
+// those of consecutive memberships, and the agent of an active node is never further behind in its epoch.
 Reply ReplicatedStore::check_epoch_with_quorum() {
   const Request request{.operation = Operation::check_epoch, .epoch = options_.epoch};
-  const std::size_t agent_count = std::max<std::size_t>(options_.agent_count, options_.members.size());
-  const auto members = std::span(options_.members).first(std::min(options_.members.size(), agent_count / 2 + 1));
+  const Quorum quorum = fetch_quorum();
+  const std::size_t voter_count = quorum.list_voters().size();
+  const auto members = std::span(options_.members).first(std::min(options_.members.size(), voter_count / 2 + 1));
   std::set<NodeId> witnesses;
   const std::vector<Reply> replies = channel_.call_all(members, request);
   for (std::size_t index = 0; index < members.size(); ++index) {
     if (replies[index].is_success) witnesses.insert(members[index].id);
   }
-  if (is_quorum(witnesses)) return {true, {}};
+  if (quorum.is_reached_by(witnesses)) return {true, {}};
 
   Reply peers = channel_.call(get_self(), {.operation = Operation::list_peers});
   if (!peers.is_success) return peers;
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(peers.data)) {
     if (std::ranges::count(members, peer.id, &StoragePeer::id) != 0) continue;
     if (channel_.call(peer, request).is_success) witnesses.insert(peer.id);
-    if (is_quorum(witnesses)) return {true, {}};
+    if (quorum.is_reached_by(witnesses)) return {true, {}};
   }
-  return {false, fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), agent_count, options_.epoch)};
+  return {false, fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), voter_count, options_.epoch)};
 }
 
 std::string ReplicatedStore::retry_until_success(std::string_view activity, const std::function<Reply()>& attempt) {
@@ -481,7 +492,7 @@ void ReplicatedStore::exclude_spare(NodeId id, const std::string& cause) {
     if (!excluded_spares_.contains(peer.id)) remaining_ids.insert(peer.id);
   }
   // Without a quorum, this node is the likelier one to be cut off.
-  if (remaining_ids.erase(id) == 0 || !is_quorum(remaining_ids)) return;
+  if (remaining_ids.erase(id) == 0 || !fetch_quorum().is_reached_by(remaining_ids)) return;
   excluded_spares_[id] = clock_.get_time() + spare_exclusion_duration;
   options_.observer->report_unreachable_spare(id, cause);
 }

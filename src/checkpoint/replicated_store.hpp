@@ -78,10 +78,13 @@ class ReplicatedStore {
   void report_unreachable_members(std::map<NodeId, Duration>& start_times);
   /// Treats `id` as lost for a minute, unless the remaining agents would be no quorum.
   void exclude_spare(NodeId id, const std::string& cause);
-  [[nodiscard]] bool is_quorum(const std::set<NodeId>& ids) const;
+  /// No set of nodes reaches the result if this node's server does not answer.
+  Quorum fetch_quorum();
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
   /// Members in order of preference, then the other live agents, except for `excluded_spares_`.
   const std::vector<StoragePeer>& get_peers();
+  /// Those of get_peers(), and then the leaving spares.
+  std::vector<StoragePeer> list_sources();
   void index_peers();
   [[nodiscard]] bool is_live(NodeId id) const;
   /// The live holders of any of `packs`, in order of preference.
@@ -104,6 +107,7 @@ class ReplicatedStore {
   bool should_compress_;  ///< Copies cross a network.
   const std::vector<StoragePeer>& peers_ = placement_.get_peers();
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
+  std::vector<StoragePeer> leaving_spares_;
   bool are_peers_current_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().
   std::map<NodeId, Duration> excluded_spares_;  ///< With the end of the exclusion.

@@ -11,6 +11,7 @@
 
 #include "checkpoint/checkpoint_service.hpp"
 #include "checkpoint/commit_record.hpp"
+#include "checkpoint/quorum.hpp"
 #include "network/credentials.hpp"
 #include "platform/platform.hpp"
 
@@ -20,9 +21,6 @@ namespace storage {
 class CheckpointParticipant;
 }
 
-/// Identifies an agent and its directory in every epoch, unlike a node index.
-using NodeId = std::uint32_t;
-
 struct StoragePeer {
   NodeId id = 0;
   std::string machine;              ///< In a local run, every node has a different value.
@@ -30,6 +28,8 @@ struct StoragePeer {
   std::uint32_t machine_index = 0;  ///< Among the machines of the whole host list, in order of first appearance.
   std::uint32_t machine_count = 1;  ///< Of the whole host list.
   std::string domain{};             ///< Its failure domain. Empty unless the run has several.
+  std::uint32_t required_domain_count = 2;  ///< The copies of a file lie in so many, as far as the live nodes allow.
+  bool is_leaving = false;  ///< As a spare, it only provides the copies that it has, until they are rebuilt.
 };
 
 /// How long the verification of the content of a stored copy stays valid.
@@ -53,7 +53,7 @@ class StorageServer {
   virtual ~StorageServer() = default;
   /// Call on every membership change with the newest epoch and all live agents, spares and this one included, in the
   /// same order on every node. Writes from older epochs are refused afterwards.
-  virtual void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) = 0;
+  virtual void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers, Quorum quorum) = 0;
   /// Call on every live agent, once `record` is acknowledged and no earlier. Deletes what `record` supersedes.
   virtual void collect_garbage(const CommitRecord& record) = 0;
   /// Leaves out the time for the copies of output files.

@@ -44,12 +44,13 @@ class Server final : public StorageServer {
     forwarder_.cancel();
   }
 
-  void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) override {
+  void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers, Quorum quorum) override {
     const std::scoped_lock lock(*monitor_);
     // The relay thread may be waiting for the node that has just failed, and the restore needs that thread.
     if (epoch > announced_epoch_) relay_.set_interrupted(true);
     announced_epoch_ = std::max(announced_epoch_, epoch);
     peers_ = std::make_shared<const std::vector<StoragePeer>>(std::move(peers));
+    quorum_ = std::move(quorum);
   }
 
   Duration get_cpu_time() override {
@@ -132,6 +133,10 @@ class Server final : public StorageServer {
         return disk_.exists(data) ? "1" : "0";
       case Operation::check_release:
         return encode(find_released_position(request.pack.id.epoch));
+      case Operation::get_quorum: {
+        const std::scoped_lock lock(*monitor_);
+        return encode(quorum_);
+      }
       case Operation::check_epoch:
         // A restarted server has forgotten the epochs that it has confirmed.
         if (get_peers()->empty()) throw std::runtime_error("the node has not joined the run yet");
@@ -328,6 +333,7 @@ class Server final : public StorageServer {
   Duration checkpoint_cpu_time_{0};
   std::uint64_t announced_epoch_ = 0;
   std::shared_ptr<const std::vector<StoragePeer>> peers_ = std::make_shared<const std::vector<StoragePeer>>();
+  Quorum quorum_;
   std::optional<CommitRecord> acknowledged_record_;
   std::vector<std::pair<ConnectionId, Reply>> relayed_replies_;
 

@@ -10,8 +10,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
+#include <thread>
 
+#include "cli/resizer.hpp"
 #include "cli/run_deletion.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -44,7 +47,7 @@ void remove_orphans() {
   }
 }
 
-class Launcher {
+class Launcher final : public AgentPool {
  public:
   Launcher(const AgentStarter& starter, RunRecorder& recorder)
       : starter_(starter), recorder_(recorder), slots_(starter.agent_count) {
@@ -52,7 +55,7 @@ class Launcher {
     std::signal(SIGPIPE, SIG_IGN);
     prctl(PR_SET_CHILD_SUBREAPER, 1);
   }
-  ~Launcher() {
+  ~Launcher() override {
     for (const AgentSlot& slot : slots_) {
       if (slot.process) slot.process->send_signal(SIGKILL);
     }
@@ -72,19 +75,43 @@ class Launcher {
       if (recorder_.get_outcome() && (exit_time == Duration::max() || has_events))
         exit_time = get_time() + exit_timeout;
       if (get_time() >= exit_time) break;
+      if (!recorder_.get_outcome() && !is_terminating_) resizer_.poll_requests();
       for (NodeId id = 0; id < slots_.size(); ++id) {
         auto& restart_time = slots_[id].restart_time;
         // A suspended agent may return and rejoin, so it is replaced only if the run cannot continue without it.
         const auto& process = slots_[id].process;
         if (recorder_.is_waiting_for_nodes() && process && process->is_suspended()) process->send_signal(SIGKILL);
         if (recorder_.get_outcome() || is_terminating_) restart_time.reset();
-        if (restart_time && get_time() >= *restart_time) start_agent(id);
+        if (restart_time && get_time() >= *restart_time && !resizer_.is_drained(id)) start_agent(id);
       }
     }
     abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
   }
 
  private:
+  [[nodiscard]] std::size_t get_agent_count() const override { return slots_.size(); }
+  [[nodiscard]] bool is_reusable(NodeId /*id*/, const UserRequest& request) const override {
+    return request.hosts.empty();
+  }
+
+  void add_agent(const UserRequest& request) override {
+    if (!request.hosts.empty())
+      throw std::invalid_argument("--hostfile: the nodes of a local run listen only on this machine");
+    slots_.emplace_back().is_restart = true;
+    start_agent(slots_.size() - 1);
+  }
+
+  [[nodiscard]] std::vector<Address> list_added_nodes() const override {
+    std::vector<Address> addresses;
+    for (NodeId id = starter_.agent_count; id < slots_.size(); ++id) addresses.push_back(starter_.get_address(id));
+    return addresses;
+  }
+
+  void send_line(NodeId id, std::string_view line) override {
+    // A suspended agent reads nothing, and a full socket would block the launcher.
+    if (slots_.at(id).process && !slots_[id].process->is_suspended()) write_all(slots_[id].channel.get(), line);
+  }
+
   /// Does not replace an outcome that the agents have reported.
   void abort_run(int exit_status, const std::string& message) {
     is_aborted_ = true;
@@ -106,6 +133,7 @@ class Launcher {
     slot.start_time = get_time();
     slot.restart_time.reset();
     cluster::ProcessConfig config = starter_.create_config(id);
+    config.agent.added_nodes = list_added_nodes();
     config.agent.has_launcher = true;
     config.agent.command_id = starter_.command_id;
     config.agent.is_restart = std::exchange(slot.is_restart, true);
@@ -120,7 +148,9 @@ class Launcher {
     const bool is_early_error = exit.signal_number != SIGKILL && exit.exit_status != cluster::stopped_exit_status &&
                                 get_time() - slot.start_time < stable_lifetime;
     slot.early_error_count = is_early_error ? slot.early_error_count + 1 : 0;
-    if (slot.early_error_count < max_early_error_count) {
+    if (resizer_.is_leaving(id)) {
+      slot.restart_time = get_time() + drained_restart_delay;
+    } else if (slot.early_error_count < max_early_error_count) {
       slot.restart_time = get_time() + slot.early_error_count * first_restart_delay;
     } else {
       abort_run(1, fmt::format("the agent of node {} failed {} times in a row", id, max_early_error_count));
@@ -159,8 +189,10 @@ class Launcher {
     sources.reserve(slots_.size() + 1);
     for (const AgentSlot& slot : slots_) sources.push_back({slot.channel.get(), POLLIN, 0});
     sources.push_back({signals_.get(), POLLIN, 0});
-    const bool is_restarting = std::ranges::any_of(slots_, [](const AgentSlot& slot) { return !!slot.restart_time; });
-    poll(sources.data(), sources.size(), is_restarting ? 10 : 500);
+    const bool is_restarting = std::ranges::any_of(slots_, [](const AgentSlot& slot) {
+      return slot.restart_time && get_time() < *slot.restart_time + drained_restart_delay;
+    });
+    poll(sources.data(), sources.size(), is_restarting ? 10 : 250);
     bool has_events = false;
     for (NodeId id = 0; id < slots_.size(); ++id) {
       if (sources[id].revents == 0) continue;
@@ -178,7 +210,8 @@ class Launcher {
 
   const AgentStarter& starter_;
   RunRecorder& recorder_;
-  std::vector<AgentSlot> slots_;
+  std::deque<AgentSlot> slots_;
+  Resizer resizer_{*this, recorder_};
   Descriptor signals_;
   bool is_terminating_ = false;
   bool is_aborted_ = false;
@@ -200,15 +233,29 @@ void wait_until_printed(const cluster::Event& event, LineReader& acknowledgement
   while (!acknowledgements.read_line()) pause();
 }
 
+void handle_launcher_line(const std::string& line, int acknowledgements) {
+  if (line == output_acknowledgement) write_all(acknowledgements, line);
+  if (line.starts_with(request_line_prefix)) {
+    cluster::submit_membership_request(
+        cluster::decode_line<cluster::MembershipRequest>(std::string_view(line).substr(request_line_prefix.size())));
+  }
+}
+
 void run_launched_agent() {
   LineReader reader(STDIN_FILENO);
   const auto line = reader.read_line();
   if (!line) throw std::invalid_argument("expected the agent's configuration on standard input");
+  const auto [acknowledgements, acknowledgement_writer] = create_pipe();
+  LineReader acknowledgement_reader(acknowledgements.get());
+  cluster::block_agent_signals();
+  std::thread([&reader, descriptor = acknowledgement_writer.get()] {
+    while (const auto command = reader.read_line()) handle_launcher_line(*command, descriptor);
+  }).detach();
   cluster::run_agent_process(
       cluster::decode_line<cluster::ProcessConfig>(*line),
       [&](const cluster::Event& event) {
         write_all(STDOUT_FILENO, cluster::encode_line(event));
-        wait_until_printed(event, reader);
+        wait_until_printed(event, acknowledgement_reader);
       },
       [](const cluster::Outcome& outcome) { return outcome.exit_status; }, discard_earlier_run);
 }

@@ -12,6 +12,11 @@ namespace reprise::cli {
 /// is.
 inline constexpr std::string_view output_acknowledgement = "printed\n";
 
+/// Precedes a cluster::MembershipRequest in a launcher's line to an agent.
+inline constexpr std::string_view request_line_prefix = "request ";
+
+/// An agent that is being drained may exit before the launcher has read the status that releases it.
+inline constexpr Duration drained_restart_delay = std::chrono::seconds(1);
 /// The time that the other agents get to exit once the run has ended.
 inline constexpr Duration exit_timeout = std::chrono::seconds(2);
 /// An agent that ends after this time has not failed at its start.
@@ -26,6 +31,7 @@ struct AgentStarter {
   /// A command that runs `reprise agent` for node `id` with its standard input and output connected to the launcher.
   std::function<std::vector<std::string>(NodeId id)> create_command;
   std::function<cluster::ProcessConfig(NodeId id)> create_config;
+  std::function<Address(NodeId id)> get_address;  ///< Also for the ids that `reprise resize` adds.
 };
 
 /// Starts all agents, restarts those that die, records their events, and returns the run's exit status once no process
@@ -37,6 +43,10 @@ std::string generate_secret();
 
 /// In an agent, blocks for the launcher's `output_acknowledgement` if `event` is OutputLines.
 void wait_until_printed(const cluster::Event& event, LineReader& acknowledgements);
+
+/// In an agent, passes an `output_acknowledgement` to the descriptor `acknowledgements`, and a line with a
+/// cluster::MembershipRequest to the agent. Ignores other lines.
+void handle_launcher_line(const std::string& line, int acknowledgements);
 
 /// The body of `reprise agent`: reads a ProcessConfig from standard input, and writes events to standard output.
 [[noreturn]] void run_launched_agent();

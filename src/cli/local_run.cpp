@@ -21,10 +21,11 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   // Every node has a loopback address of its own, and the same ports.
   std::vector<Descriptor> reservations;
   const std::uint16_t port = reserve_ports(reservations);
+  const auto get_address = [port](NodeId id) {
+    return Address{fmt::format("127.0.{}.{}", id / 250, id % 250 + 1), port};
+  };
   std::vector<Address> nodes;
-  for (NodeId id = 0; id < node_count + options.spare_count; ++id) {
-    nodes.push_back({fmt::format("127.0.{}.{}", id / 250, id % 250 + 1), port});
-  }
+  for (NodeId id = 0; id < node_count + options.spare_count; ++id) nodes.push_back(get_address(id));
   // Invalid options are refused before any directory is created.
   RunOptions checked_options = options;
   checked_options.run_directory = std::filesystem::current_path();
@@ -43,12 +44,15 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   starter.agent_count = nodes.size();
   starter.command_id = options.command_id;
   starter.create_command = [&](NodeId id) { return std::vector<std::string>{executable, "agent", std::to_string(id)}; };
+  starter.get_address = get_address;
   starter.create_config = [&](NodeId id) {
-    cluster::ProcessConfig config = create_process_config(options, nodes, id, node_count);
+    cluster::ProcessConfig config =
+        create_process_config(options, nodes, id, id < nodes.size() ? node_count : id + 1 - options.spare_count);
     config.agent.secret = secret;
-    config.agent.listen_host = nodes[id].host;
+    config.agent.listen_host = get_address(id).host;
     config.agent.is_local = true;
     config.agent.extra_directories = extra_directories;
+    std::erase(config.agent.extra_directories, config.agent.directory);
     return config;
   };
   RunRecorder recorder(options, nodes, options.run_directory, true);

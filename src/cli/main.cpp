@@ -204,8 +204,31 @@ void add_node_command(CLI::App& app) {
       ->check(create_seconds_validator(0));
   command->add_option("--failure-domain", node->failure_domain,
                       "This node's rack or zone [default: domain=NAME in the host file, or Slurm's leaf switch]");
+  command->add_option("--join", node->contact, "Add this machine to a running run, through any of its nodes")
+      ->type_name("HOST[:PORT]")
+      ->excludes("--hosts", "--hostfile", "--index");
   add_run_options(*command, *options);
   command->callback([=] { run_node(*options, *node); });
+}
+
+void add_drain_command(CLI::App& app) {
+  auto* command = app.add_subcommand("drain", "Move the tiles and copies off nodes of a running run, and remove them");
+  auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
+  const auto indices = std::make_shared<std::vector<NodeId>>();
+  command->add_option("index", *indices, "The nodes, as reprise status numbers them")->required();
+  command->callback([=] { drain_nodes(run_directory->as<std::string>(), *indices); });
+}
+
+void add_resize_command(CLI::App& app) {
+  auto* command = app.add_subcommand("resize", "Continue a running run on another number of nodes");
+  auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
+  const auto launch = std::make_shared<LaunchOptions>();
+  command->add_option("--nodes", launch->node_count, "Nodes that run the program")
+      ->check(CLI::Range(1U, max_node_count))
+      ->required();
+  command->add_option("--hostfile", launch->host_file, "The hosts for further nodes [default: those of the run]")
+      ->check(CLI::ExistingFile);
+  command->callback([=] { resize_run(run_directory->as<std::string>(), *launch->node_count, launch->host_file); });
 }
 
 void add_collect_command(CLI::App& app, int& exit_status) {
@@ -299,6 +322,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_command(app);
   add_collect_command(app, exit_status);
   add_status_command(app, exit_status);
+  add_drain_command(app);
+  add_resize_command(app);
   add_checkpoints_command(app);
   add_export_command(app);
   add_explain_command(app);

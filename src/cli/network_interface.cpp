@@ -5,10 +5,13 @@
 #include <fmt/format.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <netdb.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <memory>
 
 #include "platform/descriptor.hpp"
 #include "platform/resolver.hpp"
@@ -95,6 +98,24 @@ Subnet find_local_subnet(const std::string& interface) {
 }  // namespace
 
 std::string find_interface_address(const std::string& interface) { return find_local_subnet(interface).address; }
+
+// Connecting a datagram socket chooses its address, and sends nothing.
+std::string find_source_address(const std::string& host) {
+  addrinfo hints{};
+  hints.ai_socktype = SOCK_DGRAM;
+  addrinfo* list = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), "7400", &hints, &list); error != 0)
+    throw std::invalid_argument(fmt::format("cannot resolve the host \"{}\": {}", host, ::gai_strerror(error)));
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(list, ::freeaddrinfo);
+  const addrinfo* entry = list;
+  while (entry->ai_family != AF_INET && entry->ai_next != nullptr) entry = entry->ai_next;
+  const Descriptor socket(::socket(entry->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  check_system_call(::connect(socket.get(), entry->ai_addr, entry->ai_addrlen), "there is no route to", host);
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return format_socket_address(entry->ai_family, reinterpret_cast<const sockaddr*>(&address));
+}
 
 void select_interface_addresses(const std::string& interface, std::vector<Address>& nodes, std::size_t own_index) {
   const Subnet subnet = find_local_subnet(interface);

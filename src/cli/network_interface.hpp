@@ -12,6 +12,9 @@ namespace reprise::cli {
 /// is preferred. Throws std::invalid_argument, with a list of the machine's addresses, if there is none.
 std::string find_interface_address(const std::string& interface);
 
+/// This machine's numeric address on its route to `host`. Throws std::exception if there is none.
+std::string find_source_address(const std::string& host);
+
 /// For nodes that cannot exchange addresses: replaces each host by the one of its addresses that is on `interface`.
 /// Throws std::invalid_argument if a host has none.
 void select_interface_addresses(const std::string& interface, std::vector<Address>& nodes, std::size_t own_index);

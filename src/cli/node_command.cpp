@@ -3,12 +3,15 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "checkpoint/temporary_files.hpp"
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
 #include "cli/legacy_stop.hpp"
 #include "cli/node_discovery.hpp"
+#include "cli/node_join.hpp"
+#include "cli/request_file.hpp"
 #include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/run_recorder.hpp"
@@ -72,6 +75,14 @@ void check_stopped_lines(const cluster::ProcessConfig& config) {
     throw std::invalid_argument(std::string("cannot resume: ") + missing_log_message);
 }
 
+[[noreturn]] void forward_requests(const Path& node_directory) {
+  while (true) {
+    get_system_clock().sleep_for(request_poll_interval);
+    if (const auto request = take_request(node_directory))
+      cluster::submit_membership_request({request->drained_nodes, request->active_count});
+  }
+}
+
 }  // namespace
 
 std::string read_secret(const std::string& path) {
@@ -90,29 +101,47 @@ std::string read_secret(const std::string& path) {
   return secret;
 }
 
-void run_node(const RunOptions& options, const NodeOptions& node_options) {
+void run_node(RunOptions options, const NodeOptions& node_options) {
   check_host_list(options, node_options);
-  const NodeLayout layout = discover_nodes(node_options);
+  std::optional<JoinedRun> joined_run;
+  NodeLayout layout;
+  if (node_options.contact.empty()) {
+    layout = discover_nodes(node_options);
+    check_spare_count(options, layout.nodes.size());
+    check_environment(options);
+  } else {
+    check_environment(options);
+    layout.secret = read_secret(node_options.secret_file);
+    joined_run = join_run(options, node_options, layout.secret);
+    layout.index = joined_run->id;
+    layout.nodes = joined_run->host_list.nodes;
+    options.spare_count = layout.nodes.size() - joined_run->host_list.target_active_count;
+  }
   const NodeId id = layout.index;
-  const std::vector<Address>& nodes = layout.nodes;
-  check_spare_count(options, nodes.size());
-  check_environment(options);
-  cluster::ProcessConfig config = create_process_config(
-      options, nodes, id,
-      count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host), !node_options.index));
+  std::vector<Address> nodes = layout.nodes;
+  if (joined_run) std::ranges::copy(joined_run->host_list.added_nodes, std::back_inserter(nodes));
+  cluster::ProcessConfig config =
+      create_process_config(options, layout.nodes, id,
+                            count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host),
+                                               !node_options.index && !joined_run));
+  if (joined_run) config.agent.added_nodes = joined_run->host_list.added_nodes;
   config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
   config.agent.failure_domain =
       node_options.failure_domain.empty() ? layout.failure_domain : node_options.failure_domain;
   config.agent.listen_host = node_options.interface.empty() ? get_listen_host(nodes[id].host) : nodes[id].host;
 
   const std::vector<DirectoryLock> locks = lock_when_writable(options, id);
+  if (joined_run) save_host_list(config.agent.directory, joined_run->host_list);
   config.agent.extra_directories =
       list_extra_directories(options.run_directory, id, nodes.size(), options.is_resume || options.is_overwrite);
   if (options.is_resume) {
     config.agent.stopped_line_hashes = read_stopped_line_hashes(config.agent.directory, options.run_directory, id);
     check_stopped_lines(config);
   }
-  RunRecorder recorder(options, nodes, config.agent.directory, false);
+  RunRecorder recorder(options, layout.nodes, config.agent.directory, false);
+  withdraw_request(config.agent.directory);  // It was meant for an earlier command.
+  cluster::block_agent_signals();
+  std::thread(forward_requests, Path(config.agent.directory)).detach();
   cluster::run_agent_process(
       config, [&](const cluster::Event& event) { recorder.record(event); },
       [&](const cluster::Outcome& outcome) {

@@ -108,7 +108,7 @@ void handle_commands(int launcher_input, LineReader& reader, Descriptor /*agent_
   receive_lines(launcher_input, reader, [&](const std::string& line) {
     if (line == heartbeat_command) echo_heartbeat();
     if (line == stop_command) kill(getpid(), SIGTERM);
-    if (line == output_acknowledgement) write_all(acknowledgements.get(), line);
+    handle_launcher_line(line, acknowledgements.get());
   });
 }
 
@@ -133,8 +133,7 @@ void run_remote_agent() {
   separate_hard_links(config.agent.directory);
   auto [agent_input, agent_input_writer] = create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);
-  // The agent receives these signals through a descriptor, so every thread must block them.
-  const Descriptor signals = cluster::block_signals({SIGTERM, SIGUSR1, SIGINT});
+  cluster::block_agent_signals();
   prefetch_hosts(config.agent.nodes);
   auto [acknowledgements, acknowledgement_writer] = create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());

@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 
 #include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
+#include "cli/resizer.hpp"
 #include "cli/slurm.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -54,7 +56,7 @@ struct RemoteNode {
   bool is_restart = false;
 };
 
-class RemoteLauncher {
+class RemoteLauncher final : public AgentPool {
  public:
   RemoteLauncher(RemotePlan plan, RunRecorder& recorder)
       : plan_(std::move(plan)), recorder_(recorder), nodes_(plan_.nodes.size()) {}
@@ -69,6 +71,10 @@ class RemoteLauncher {
       if (is_ending && !has_connections()) break;
       const bool has_events = handle_events();
       if (!has_started_) start_when_ready();
+      if (has_started_ && !is_ending) {
+        start_added_nodes();
+        resizer_.poll_requests();
+      }
       if (!has_started_ && get_time() >= notice_time) {
         log("waiting for " + describe(std::ranges::find_if_not(nodes_, is_ready) - nodes_.begin()) + " to start");
         notice_time = Duration::max();
@@ -92,6 +98,62 @@ class RemoteLauncher {
 
  private:
   static bool is_ready(const RemoteNode& node) { return node.connection && node.connection->reply; }
+
+  [[nodiscard]] std::size_t get_agent_count() const override { return nodes_.size(); }
+  [[nodiscard]] std::vector<Address> list_added_nodes() const override {
+    return {addresses_.begin() + static_cast<std::ptrdiff_t>(listed_count_), addresses_.end()};
+  }
+  void send_line(NodeId id, std::string_view line) override {
+    if (is_ready(nodes_.at(id))) send(id, line);
+  }
+
+  [[nodiscard]] bool is_reusable(NodeId id, const UserRequest& request) const override {
+    return choose_host(request).host == plan_.nodes[id].host;
+  }
+
+  /// Returns the first host with the fewest nodes. Only the user's list brings back a host that has been drained.
+  [[nodiscard]] Address choose_host(const UserRequest& request) const {
+    std::map<std::string, std::size_t> node_counts;
+    std::set<std::string> drained_hosts;
+    for (NodeId id = 0; id < nodes_.size(); ++id)
+      resizer_.is_leaving(id) ? void(drained_hosts.insert(plan_.nodes[id].host))
+                              : void(++node_counts[plan_.nodes[id].host]);
+    std::vector<Address> hosts;
+    for (const std::string& entry : request.hosts.empty() ? plan_.hosts : request.hosts) {
+      Address address = parse_hosts({entry}, 1).front();
+      const bool has_nodes = node_counts.contains(address.host);
+      if (entry == address.host || entry.ends_with(']') || has_nodes) address.port = 0;
+      if (!request.hosts.empty() || has_nodes || !drained_hosts.contains(address.host))
+        hosts.push_back(std::move(address));
+    }
+    if (hosts.empty()) throw std::invalid_argument("all hosts of the run have been drained; pass --hostfile");
+    return std::ranges::min(hosts, {}, [&](const Address& address) { return node_counts[address.host]; });
+  }
+
+  void add_agent(const UserRequest& request) override {
+    const Address address = choose_host(request);
+    if (request.failure_domains.contains(address.host))
+      plan_.failure_domains[address.host] = request.failure_domains.at(address.host);
+    plan_.nodes.push_back(address);
+    nodes_.emplace_back().is_restart = true;
+  }
+
+  /// Ids have no gaps, so an added node waits for the earlier ones, and is given up with them.
+  void start_added_nodes() {
+    for (NodeId id = addresses_.size(); id < nodes_.size() && is_ready(nodes_[id]); ++id) {
+      const SetupReply& reply = *nodes_[id].connection->reply;
+      plan_.nodes[id].port = reply.port;
+      addresses_.push_back({reply.host, reply.port});
+      recorder_.set_added_host(id, plan_.nodes[id].host);
+      configure(id);
+    }
+    const NodeId id = addresses_.size();
+    if (id == nodes_.size() || nodes_[id].failure_count < max_failure_count) return;
+    resizer_.refuse(fmt::format("cannot start {}: {} attempts to run {} there have failed; see reprise.log",
+                                describe(id), max_failure_count, executable_));
+    nodes_.resize(id);
+    plan_.nodes.resize(id);
+  }
 
   [[nodiscard]] bool has_connections() const {
     return std::ranges::any_of(nodes_, [](const RemoteNode& node) { return node.connection != nullptr; });
@@ -118,11 +180,13 @@ class RemoteLauncher {
     std::map<std::string, std::size_t> node_counts;
     const Duration now = get_time();
     // The nodes of a lost step become due within moments of each other, and should share the next one.
-    if (std::ranges::none_of(nodes_,
-                             [&](const RemoteNode& node) { return !node.connection && now >= node.retry_time; }))
-      return;
-    for (NodeId id = 0; id < nodes_.size(); ++id) {
-      if (nodes_[id].connection || now + first_retry_delay < nodes_[id].retry_time) continue;
+    const auto is_due = [&](NodeId id, Duration time) {
+      return !nodes_[id].connection && time >= nodes_[id].retry_time && !resizer_.is_drained(id);
+    };
+    bool has_due_node = false;
+    for (NodeId id = 0; id < nodes_.size(); ++id) has_due_node |= is_due(id, now);
+    for (NodeId id = 0; has_due_node && id < nodes_.size(); ++id) {
+      if (!is_due(id, now + first_retry_delay)) continue;
       const std::string& host = plan_.nodes[id].host;
       if (plan_.wrap_shared_command && nodes_[id].failure_count < max_shared_failure_count) {
         groups[{find_job_component(host), node_counts[host]++}].push_back(id);
@@ -168,6 +232,7 @@ class RemoteLauncher {
     SetupRequest request = plan_.request;
     request.host = plan_.host_addresses.contains(address.host) ? plan_.host_addresses[address.host] : address.host;
     request.index = id;
+    request.node_count = nodes_.size();
     request.port = address.port;
     request.is_restart = has_started_;
     request.needs_logged_lines = !has_started_ && !recorder_.get_printer().get_logging_nodes().empty();
@@ -197,9 +262,10 @@ class RemoteLauncher {
   void configure(NodeId id) {
     Connection& connection = *nodes_[id].connection;
     const std::string& host = addresses_[id].host;
-    cluster::ProcessConfig config =
-        create_process_config(plan_.options, addresses_, id, std::ranges::count(addresses_, host, &Address::host),
-                              connection.reply->core_count);
+    cluster::ProcessConfig config = create_process_config(
+        plan_.options, {addresses_.begin(), addresses_.begin() + static_cast<std::ptrdiff_t>(listed_count_)}, id,
+        std::ranges::count(addresses_, host, &Address::host), connection.reply->core_count);
+    config.agent.added_nodes = list_added_nodes();
     config.agent.secret = secret_;
     config.agent.listen_host = plan_.request.interface.empty() ? get_listen_host(host) : host;
     config.agent.extra_directories = connection.reply->extra_directories;
@@ -226,7 +292,7 @@ class RemoteLauncher {
       if (recorder_.record(cluster::decode_line<cluster::Event>(line))) send(id, output_acknowledgement);
     } else if (auto reply = deserialize_line<SetupReply>(line); reply.error.empty()) {
       connection.reply = std::move(reply);
-      if (has_started_) configure(id);
+      if (id < addresses_.size()) configure(id);
     } else {
       const std::string message = describe(id) + ": " + reply.error;
       has_started_ ? log(message) : abort_run(1, message);
@@ -241,6 +307,10 @@ class RemoteLauncher {
     heartbeats_.remove_channel(node.connection->channel.get());
     node.connection.reset();
     if (is_terminating_ || recorder_.get_outcome()) return;
+    if (resizer_.is_leaving(id)) {
+      node.retry_time = get_time() + drained_restart_delay;
+      return;
+    }
     const bool was_stable = configuration_time && get_time() - *configuration_time >= stable_lifetime;
     node.failure_count = was_stable ? 1 : node.failure_count + 1;
     node.retry_time =
@@ -260,7 +330,7 @@ class RemoteLauncher {
   void request_stop() {
     if (std::exchange(is_terminating_, true)) return;
     if (!has_started_) abort_run(cluster::stopped_exit_status, "stopped before the start");
-    for (NodeId id = 0; id < nodes_.size() && has_started_; ++id) {
+    for (NodeId id = 0; id < addresses_.size(); ++id) {
       if (is_ready(nodes_[id])) send(id, stop_command);
     }
   }
@@ -331,7 +401,9 @@ class RemoteLauncher {
   RunRecorder& recorder_;
   std::vector<RemoteNode> nodes_;
   std::list<SharedStep> shared_steps_;
-  std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
+  const std::size_t listed_count_ = nodes_.size();  ///< Without the added nodes.
+  std::vector<Address> addresses_;                  ///< As the agents have reported them at their first start.
+  Resizer resizer_{*this, recorder_};
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
   const Descriptor signals_ = cluster::block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});

@@ -21,6 +21,7 @@ struct RemotePlan {
   std::function<void(const JobProgress& job_progress, RunOptions& options)> prepare_start{};
   std::map<std::string, std::string> failure_domains{};  ///< By the hosts of `nodes`.
   WrapSharedCommand wrap_shared_command{};               ///< Set under Slurm.
+  std::vector<std::string> hosts{};                      ///< The entries from which `nodes` were taken.
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and

@@ -154,6 +154,7 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
   const std::size_t active_count =
       options.is_sequential ? 1 : launch_options.node_count.value_or(hosts.size() - spare_count);
   plan.nodes = assign_hosts(hosts, active_count + spare_count);
+  plan.hosts = std::move(hosts);
   return run_remote_nodes(std::move(plan));
 }
 

@@ -164,6 +164,10 @@ void RunRecorder::write_status() {
   // Every node may write this at every checkpoint, so `reprise status` is left to build the list of nodes.
   Json hosts = Json::array();
   for (const Address& address : nodes_) hosts.push_back(address.host);
+  for (const Address& address : status_.added_nodes) {
+    const auto name = added_hosts_.find(hosts.size());
+    hosts.push_back(name != added_hosts_.end() ? name->second : address.host);
+  }
   Json document{{"state", status_.state},
                 {"message", status_.message},
                 {"epoch", status_.epoch},
@@ -172,7 +176,11 @@ void RunRecorder::write_status() {
                 {"hosts", hosts},
                 {"workers", status_.active_nodes},
                 {"pids", status_.pids},
-                {"spares", status_.spares}};
+                {"spares", status_.spares},
+                {"leaving", status_.leaving_nodes},
+                {"drained", status_.drained_nodes},
+                {"removed", status_.removed_nodes},
+                {"is_membership_settled", status_.is_membership_settled}};
   if (const auto& losses = status_.survivable_losses) {
     document["survivable_losses"] = {{"machine_count", losses->machine_count},
                                      {"adjacent_machine_count", losses->adjacent_machine_count},

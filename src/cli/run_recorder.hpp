@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 
 #include "cli/output_printer.hpp"
@@ -28,6 +29,10 @@ class RunRecorder {
   [[nodiscard]] bool has_output_failed() const { return !printer_.get_error().empty(); }
   /// The launcher has received SIGTERM, which explains a closed pipe of standard output.
   void record_sigterm() { has_sigterm_ = true; }
+  /// Names a further node in the status. Otherwise it appears with the address that the agents use.
+  void set_added_host(NodeId id, const std::string& host) { added_hosts_[id] = host; }
+  [[nodiscard]] const cluster::RunStatus& get_status() const { return status_; }
+  [[nodiscard]] const RunOptions& get_options() const { return options_; }
   [[nodiscard]] OutputPrinter& get_printer() { return printer_; }
 
  private:
@@ -42,7 +47,8 @@ class RunRecorder {
   void write_report() const;
 
   RunOptions options_;
-  std::vector<Address> nodes_;
+  std::vector<Address> nodes_;  ///< The host list.
+  std::map<NodeId, std::string> added_hosts_;
   Path status_directory_;
   std::vector<std::string> previous_hosts_;  ///< Their disks hold the run until this command has started it.
   OutputPrinter printer_;

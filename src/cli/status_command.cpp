@@ -1,3 +1,5 @@
+#include "cli/status_command.hpp"
+
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -40,6 +42,13 @@ Json list_nodes(const Json& file, const std::string& run_state, bool is_active) 
     const std::size_t id = load.at(0);
     if (id < nodes.size() && nodes[id].at("state") == "running") nodes[id]["load_percent"] = load.at(1);
   }
+  // Versions up to 0.6.0 wrote none of these lists.
+  for (const std::size_t id : file.value("leaving", Json::array())) {
+    if (is_active) nodes.at(id)["state"] = "draining";
+  }
+  for (const std::size_t id : file.value("drained", Json::array())) nodes.at(id)["state"] = "drained";
+  for (Json& node : nodes) node["is_removed"] = false;
+  for (const std::size_t id : file.value("removed", Json::array())) nodes.at(id)["is_removed"] = true;
   return nodes;
 }
 
@@ -72,6 +81,7 @@ Json read_status(const Path& directory) {
   Json status{{"state", state}};
   for (const char* key : {"message", "epoch", "last_acknowledged_position", "etcd_nodes"}) status[key] = file.at(key);
   status["survivable_losses"] = state == "running" ? file.value("survivable_losses", Json()) : Json();
+  status["is_membership_settled"] = file.value("is_membership_settled", false);
   status["nodes"] = list_nodes(file, state, is_active);
   status["progress"] = file.value("progress", Json());
   if (state != "running" && state != "finished" && !status["progress"].is_null())
@@ -143,17 +153,6 @@ std::string format_cell(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-Json find_run_status(const std::string& run_directory) {
-  Json status = read_status(run_directory);
-  // A launcher removes the nodes' files, so they are of a later command. Version 0.4.0 left them, with a lower epoch.
-  if (Json merged = merge_node_statuses(run_directory);
-      status.is_null() || (!merged.is_null() && (merged.at("epoch") == 0 || merged.at("epoch") >= status.at("epoch"))))
-    status = std::move(merged);
-  if (status.is_null()) status = recover_status(run_directory);
-  if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
-  return status;
-}
-
 void print_text(const Json& status, bool is_detailed) {
   const std::uint64_t position = status.at("last_acknowledged_position");
   std::string checkpoint = position == 0 ? "no checkpoint" : fmt::format("last checkpoint at task {}", position);
@@ -180,10 +179,21 @@ void print_text(const Json& status, bool is_detailed) {
 
 }  // namespace
 
+Json read_run_status(const std::string& run_directory) {
+  Json status = read_status(run_directory);
+  // A launcher removes the nodes' files, so they are of a later command. Version 0.4.0 left them, with a lower epoch.
+  if (Json merged = merge_node_statuses(run_directory);
+      status.is_null() || (!merged.is_null() && (merged.at("epoch") == 0 || merged.at("epoch") >= status.at("epoch"))))
+    status = std::move(merged);
+  if (status.is_null()) status = recover_status(run_directory);
+  if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
+  return status;
+}
+
 int print_status(const std::string& run_directory, bool is_json, bool is_watching) {
   constexpr std::chrono::seconds watch_interval(2);
   for (bool is_first = true;; is_first = false) {
-    const Json status = find_run_status(run_directory);
+    const Json status = read_run_status(run_directory);
     if (is_json) {
       fmt::print("{}\n", status.dump(-1, ' ', false, Json::error_handler_t::replace));
     } else {

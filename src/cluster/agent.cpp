@@ -15,10 +15,14 @@ namespace {
 
 /// The other nodes restore the checkpoint and rebuild its copies meanwhile. Slurm kills a process 30 s after SIGTERM.
 constexpr Duration last_copy_service_time = std::chrono::seconds(20);
+/// After SIGTERM, a node that has not been drained by then leaves as a failed one.
+constexpr Duration drain_timeout = std::chrono::seconds(25);
+/// The same for an active node that must leave time for `last_copy_service_time`.
+constexpr Duration handover_timeout = std::chrono::seconds(8);
 
 /// The state of an agent that is in an epoch.
-struct Membership {
-  Membership(Node& node, const EpochStart& start, std::optional<std::uint32_t> rank) : member(node, start, rank) {
+struct Participation {
+  Participation(Node& node, const EpochStart& start, std::optional<std::uint32_t> rank) : member(node, start, rank) {
     if (rank == 0) coordinator.emplace(node, member);
   }
 
@@ -34,7 +38,7 @@ struct Membership {
 /// Runs the event loop, and changes between the states of an agent.
 class Agent {
  public:
-  Agent(Platform& platform, const AgentConfig& config, Host& host) : node_(platform, config, host), config_(config) {}
+  Agent(Platform& platform, const AgentConfig& config, Host& host) : node_(platform, config, host) {}
 
   Outcome run() {
     while (!is_done_) {
@@ -42,8 +46,11 @@ class Agent {
       const Duration wake_time = std::min(tick_time_, search != nullptr ? search->get_wake_time() : tick_time_);
       const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time()));
       node_.host.handle_interrupt([this](auto unprinted_index) { save_final_line_count(unprinted_index); });
-      if (delivery)
+      if (delivery && delivery->peer == joining_node) {
+        answer_joining_node(*delivery);
+      } else if (delivery) {
         delivery->message ? dispatch_message(delivery->peer, *delivery->message) : handle_lost_peer(*delivery);
+      }
       if (node_.get_time() >= tick_time_) handle_tick();
       process_events();
     }
@@ -60,7 +67,7 @@ class Agent {
   }
 
  private:
-  Membership* find_membership() { return std::get_if<Membership>(&state_); }
+  Participation* find_participation() { return std::get_if<Participation>(&state_); }
 
   /// Tells a successor and a resume which lines this agent has printed. See Host::handle_interrupt().
   void save_final_line_count(std::optional<std::uint64_t> unprinted_index) {
@@ -72,11 +79,29 @@ class Agent {
       if (node_.printed_lines.has_new_lines() && !unprinted_index)
         state.failed_run_lines = node_.printed_lines.get_last_lines(false);
     }
-    if (Membership* membership = find_membership(); membership != nullptr && membership->coordinator)
-      membership->member.announce_printed_lines(state.printed_line_count);
+    if (Participation* participation = find_participation(); participation != nullptr && participation->coordinator)
+      participation->member.announce_printed_lines(state.printed_line_count);
     const std::uint64_t version = node_.save_state(SharedCopy::optional);
     while (!node_.state_file.is_saved(version) && node_.state_file.get_error().empty())
       node_.peers.receive(config_.get_heartbeat_interval());
+  }
+
+  void submit_request(const MembershipRequest& request) {
+    Participation* participation = find_participation();
+    if (participation == nullptr) return;
+    if (participation->coordinator) return participation->coordinator->handle_request(request);
+    node_.peers.send(participation->member.get_active_nodes()[0].node, request);
+  }
+
+  /// An id is final only in a committed membership.
+  void answer_joining_node(const Peers::Delivery& delivery) {
+    const auto* request = std::get_if<MembershipRequest>(&delivery.message.value());
+    if (request == nullptr || find_participation() == nullptr) return;
+    submit_request({.added_nodes = request->added_nodes});
+    const EpochState& state = find_participation()->member.get_state();
+    HostList reply{config_.nodes, config_.target_active_count, {}};
+    if (state.is_membership_committed) reply.added_nodes = state.history.membership.added_nodes;
+    node_.peers.send_reply(delivery.connection, reply);
   }
 
   void dispatch_message(NodeId peer, const Message& message) {
@@ -93,6 +118,14 @@ class Agent {
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
+    if (const auto* request = std::get_if<MembershipRequest>(&message)) return submit_request(*request);
+    if (const auto* refusal = std::get_if<JoinRefusal>(&message); refusal != nullptr && !node_.is_current) {
+      // A deposed coordinator may not know of this node.
+      if (refusal->run_id == node_.state.history.run_id && refusal->epoch <= node_.state.last_epoch) return;
+      exit_message_ = refusal->message;
+      is_refused_ = is_done_ = true;
+      return;
+    }
     if (const auto* run = std::get_if<RunInProgress>(&message)) {
       node_.is_restart = true;
       if (!node_.is_current) node_.command_id = run->command_id;
@@ -100,8 +133,8 @@ class Agent {
     if (std::holds_alternative<Redirect>(message)) node_.former_neighbours.erase(peer);
     if (node_.is_run_in_progress() && is_from_new_agent(peer, message))
       node_.peers.send(peer, RunInProgress{node_.command_id});
-    // A message that ends the membership is then handled by the search too.
-    if (Membership* membership = find_membership()) handle_member_message(*membership, peer, message);
+    // A message that ends the participation is then handled by the search too.
+    if (Participation* participation = find_participation()) handle_member_message(*participation, peer, message);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
   }
 
@@ -125,9 +158,9 @@ class Agent {
 
   void handle_file_notes(NodeId peer, const FileNotes& message) {
     node_.host.merge_file_notes(message.notes);
-    const Membership* membership = find_membership();
-    if (membership != nullptr && membership->member.get_parent() == peer)
-      node_.peers.send(membership->member.get_child_ids(), message);
+    const Participation* participation = find_participation();
+    if (participation != nullptr && participation->member.get_parent() == peer)
+      node_.peers.send(participation->member.get_child_ids(), message);
   }
 
   [[nodiscard]] bool is_from_new_agent(NodeId peer, const Message& message) const {
@@ -138,19 +171,19 @@ class Agent {
            (std::holds_alternative<Probe>(message) || (request != nullptr && request->is_first()));
   }
 
-  void handle_member_message(Membership& membership, NodeId peer, const Message& message) {
-    EpochMember& member = membership.member;
+  void handle_member_message(Participation& participation, NodeId peer, const Message& message) {
+    EpochMember& member = participation.member;
     const std::uint64_t epoch = member.get_state().epoch;
-    const Redirect redirect{member.get_active_nodes()[0].node};
+    const Redirect redirect{member.get_active_nodes()[0].node, member.get_state().history.membership.added_nodes};
     if (const auto* join = std::get_if<Join>(&message)) {
-      if (membership.coordinator) membership.coordinator->handle_join(peer, *join);
+      if (participation.coordinator) participation.coordinator->handle_join(peer, *join);
       if (node_.state.rank > 0U) node_.peers.send(peer, redirect);
     } else if (const auto* probe = std::get_if<Probe>(&message)) {
       if (probe->failed_epoch < epoch) return node_.peers.send(peer, redirect);
-      leave_epoch(membership, peer, " has left the epoch");
+      leave_epoch(participation, peer, " has left the epoch");
     } else if (const auto* prepare = std::get_if<Prepare>(&message)) {
       if (prepare->epoch <= epoch) return node_.peers.send(peer, Promise{prepare->epoch, {}});
-      leave_epoch(membership, peer, " has begun a new epoch");
+      leave_epoch(participation, peer, " has begun a new epoch");
     } else if (const auto* request = std::get_if<SuccessionRequest>(&message)) {
       if (request->epoch <= epoch) return node_.peers.send(peer, redirect);
       leave_epoch(member, member.get_failure().value_or(request->failure.value()), false);
@@ -162,7 +195,7 @@ class Agent {
   }
 
   void handle_lost_peer(const Peers::Delivery& loss) {
-    if (Membership* membership = find_membership()) membership->member.handle_lost_peer(loss.peer);
+    if (Participation* participation = find_participation()) participation->member.handle_lost_peer(loss.peer);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss.peer, loss.is_refused);
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer, loss.is_refused);
   }
@@ -180,15 +213,15 @@ class Agent {
     tick_time_ = last_tick_time_ + config_.get_heartbeat_interval();
     node_.peers.close_unanswered_connections();
     node_.check_metadata_store_member();
-    if (Membership* membership = find_membership()) {
-      membership->member.handle_tick();
-      if (membership->coordinator) membership->coordinator->handle_tick();
+    if (Participation* participation = find_participation()) {
+      participation->member.handle_tick();
+      if (participation->coordinator) participation->coordinator->handle_tick();
     }
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_tick();
     node_.timeout.handle_tick();
     node_.standbys.handle_tick();
     // A disk that hangs or fails prevents the next commit, which would otherwise be the next write.
-    if (node_.state_file.handle_tick() && find_membership() != nullptr) find_membership()->member.test_disk();
+    if (node_.state_file.handle_tick() && find_participation() != nullptr) find_participation()->member.test_disk();
     const std::string error = node_.state_file.get_error();
     if (!error.empty() && state_error_.empty()) {
       node_.log(fmt::format("{} is unavailable until it can write: {}", node_.describe(config_.id), error));
@@ -207,17 +240,22 @@ class Agent {
     }
   }
 
-  /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.
+  /// An agent that is terminated alone waits for its drain. Without an epoch there is nothing to checkpoint.
   void check_termination() {
-    const Membership* membership = find_membership();
+    const Participation* participation = find_participation();
     if (!node_.host.is_termination_requested() || std::holds_alternative<Shutdown>(state_)) return;
-    if (membership != nullptr) {
-      const EpochState& state = membership->member.get_state();
+    termination_time_ = std::min(termination_time_, node_.get_time());
+    if (participation != nullptr) {
+      const EpochState& state = participation->member.get_state();
       may_hold_last_copies_ = !state.is_stopping && (may_hold_last_copies_ || state.are_copies_leaving);
       if (state.is_stopping) return;
+      // A coordinator that has just begun its epoch has yet to count the signals.
+      is_done_ |= ++termination_tick_count_ > config_.get_heartbeats_per_timeout() &&
+                  node_.get_time() - termination_time_ >=
+                      (may_hold_last_copies_ && node_.state.rank ? handover_timeout : drain_timeout);
+      return;
     }
-    const bool is_recovering = membership == nullptr && node_.is_current;
-    if (++termination_tick_count_ > (is_recovering ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
+    if (++termination_tick_count_ > (node_.is_current ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
   }
 
   /// Returns why the command line of this agent does not fit the epoch of `start`.
@@ -235,7 +273,7 @@ class Agent {
 
   void handle_start(NodeId peer, const EpochStart& start) {
     const std::uint64_t epoch = start.state.epoch;
-    if (find_membership() != nullptr && node_.state.last_epoch >= epoch) return;
+    if (find_participation() != nullptr && node_.state.last_epoch >= epoch) return;
     const auto rank = find_rank(start.active_nodes, config_.id);
     if (rank && (start.active_nodes[*rank].incarnation != node_.incarnation || epoch != node_.state.promised_epoch ||
                  epoch == node_.state.last_epoch)) {
@@ -255,12 +293,12 @@ class Agent {
     if (!std::exchange(node_.is_current, true) || is_new_branch)
       node_.printed_lines = {start.printed_line_count, start.last_lines, config_.command_hash};
     node_.printed_lines.raise_line_count(start.printed_line_count);
-    state_.emplace<Membership>(node_, start, rank);
+    state_.emplace<Participation>(node_, start, rank);
   }
 
-  void leave_epoch(Membership& membership, NodeId peer, const std::string& cause) {
-    membership.process_events();
-    EpochMember& member = membership.member;
+  void leave_epoch(Participation& participation, NodeId peer, const std::string& cause) {
+    participation.process_events();
+    EpochMember& member = participation.member;
     const Failure failure{member.get_state().epoch, Failure::Kind::node_lost, peer, node_.describe(peer) + cause};
     leave_epoch(member, member.get_failure().value_or(failure), true);
   }
@@ -286,6 +324,7 @@ class Agent {
     if (may_request_succession)
       end.request = plan_succession(config_, member.get_active_nodes(), member.get_state(), failure);
     member.release_program(!was_paused());
+    termination_tick_count_ = 0;
     state_.emplace<EpochSearch>(node_, end);
   }
 
@@ -301,34 +340,39 @@ class Agent {
 
   /// `outcome` must not belong to the current state.
   void begin_shutdown(const Outcome& outcome, Shutdown::Route route) {
-    if (const Membership* membership = find_membership()) {
-      route.parent = membership->member.get_parent();
-      route.children = membership->member.get_child_ids();
+    if (const Participation* participation = find_participation()) {
+      route.parent = participation->member.get_parent();
+      route.children = participation->member.get_child_ids();
     }
     state_.emplace<Shutdown>(node_, outcome, route);
   }
 
-  void process_member_events(Membership& membership) {
-    membership.process_events();
-    EpochMember& member = membership.member;
+  void process_member_events(Participation& participation) {
+    participation.process_events();
+    EpochMember& member = participation.member;
     if (std::string notes = node_.host.take_file_notes(); !notes.empty())
       node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)});
-    if (membership.coordinator && membership.coordinator->get_outcome()) {
+    if (participation.coordinator && participation.coordinator->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);
-      Outcome outcome = *membership.coordinator->get_outcome();
+      Outcome outcome = *participation.coordinator->get_outcome();
       outcome.run_id = node_.state.history.run_id;
       begin_shutdown(outcome, {.source = {}, .members = std::move(members)});
+    } else if (member.is_released() && !member.get_state().is_stopping) {
+      exit_message_ = node_.describe(config_.id) + " has been drained; the run continues on the other nodes";
+      is_done_ = true;
     } else if (member.get_failure()) {
       const Failure& failure = *member.get_failure();
-      leave_epoch(member, membership.coordinator ? membership.coordinator->choose_suspect(failure) : failure, true);
+      leave_epoch(member, participation.coordinator ? participation.coordinator->choose_suspect(failure) : failure,
+                  true);
     }
   }
 
   void process_events() {
     if (!std::holds_alternative<Shutdown>(state_)) node_.confirm_printed_lines();
     node_.standbys.process_events();
-    if (Membership* membership = find_membership()) process_member_events(*membership);
+    if (const auto request = node_.host.take_membership_request()) submit_request(*request);
+    if (Participation* participation = find_participation()) process_member_events(*participation);
     if (auto* search = std::get_if<EpochSearch>(&state_)) {
       if (const auto outcome = search->process_events())
         begin_shutdown(*outcome, {.source = {}, .members = search->get_present_nodes()});
@@ -337,15 +381,16 @@ class Agent {
   }
 
   Node node_;
-  const AgentConfig& config_;
-  std::variant<EpochSearch, Membership, Shutdown> state_{std::in_place_type<EpochSearch>, node_};
+  const AgentConfig& config_ = node_.config;
+  std::variant<EpochSearch, Participation, Shutdown> state_{std::in_place_type<EpochSearch>, node_};
   Duration last_tick_time_ = node_.get_time();
   Duration tick_time_ = last_tick_time_;
   std::string state_error_;
   std::string exit_message_;
-  std::uint32_t termination_tick_count_ = 0;
-  bool may_hold_last_copies_ = false;  ///< See EpochState::are_copies_leaving.
-  bool is_refused_ = false;            ///< `exit_message_` is an error.
+  Duration termination_time_ = Duration::max();
+  std::uint32_t termination_tick_count_ = 0;  ///< Since this agent last entered or left an epoch.
+  bool may_hold_last_copies_ = false;         ///< See EpochState::are_copies_leaving.
+  bool is_refused_ = false;                   ///< `exit_message_` is an error.
   bool is_done_ = false;
 };
 

@@ -37,6 +37,8 @@ enum class StandbyMode : std::uint8_t {
 struct AgentConfig {
   NodeId id = 0;
   std::vector<Address> nodes;  ///< The first port of every node, spares included. Equal on all nodes.
+  /// The Membership::added_nodes that this agent knows of. Node::learn_addresses() updates them on the agent's thread.
+  std::vector<Address> added_nodes;
   std::string listen_host;
   std::string failure_domain;  ///< Of this node, or empty. The others learn it from RunHistory::failure_domains.
   std::uint32_t target_active_count = 1;  ///< The number of nodes that run the program, if that many are available.
@@ -91,8 +93,14 @@ struct AgentConfig {
     if (!shared_directory.empty()) return (Path(shared_directory) / "").lexically_normal();
     return machine_name + (Path(directory).parent_path() / "").lexically_normal().string();
   }
+  /// The nodes with a lower id have a known address.
+  [[nodiscard]] std::size_t get_node_count() const { return nodes.size() + added_nodes.size(); }
+  [[nodiscard]] const Address& get_node(NodeId node) const {
+    return node < nodes.size() ? nodes[node] : added_nodes.at(node - nodes.size());
+  }
   [[nodiscard]] Address get_address(NodeId node, Service service) const {
-    return {nodes.at(node).host, static_cast<std::uint16_t>(nodes[node].port + static_cast<std::uint16_t>(service))};
+    const Address& address = get_node(node);
+    return {address.host, static_cast<std::uint16_t>(address.port + static_cast<std::uint16_t>(service))};
   }
   [[nodiscard]] Address get_listen_address(Service service) const {
     return {listen_host, get_address(id, service).port};
@@ -101,8 +109,8 @@ struct AgentConfig {
   [[nodiscard]] std::vector<StoragePeer> list_storage_peers() const {
     std::map<std::string, std::uint32_t> machine_indices;
     std::vector<StoragePeer> peers;
-    for (NodeId node = 0; node < nodes.size(); ++node) {
-      const std::string machine = is_local ? std::to_string(node) : nodes[node].host;
+    for (NodeId node = 0; node < get_node_count(); ++node) {
+      const std::string machine = is_local ? std::to_string(node) : get_node(node).host;
       const std::uint32_t machine_index = machine_indices.emplace(machine, machine_indices.size()).first->second;
       peers.push_back({node, machine, get_address(node, Service::storage), machine_index});
     }
@@ -113,10 +121,6 @@ struct AgentConfig {
     return (is_failure_timeout_adaptive ? get_default_failure_timeout(1) : failure_timeout) / 8;
   }
   [[nodiscard]] std::uint32_t get_heartbeats_per_timeout() const { return failure_timeout / get_heartbeat_interval(); }
-  /// Any two quorums have a node in common: a quorum is a majority, or exactly half of the nodes with node 0.
-  [[nodiscard]] bool is_quorum(std::size_t node_count, bool has_node_zero) const {
-    return 2 * node_count + (has_node_zero ? 1 : 0) > nodes.size();
-  }
 };
 
 }  // namespace reprise::cluster

@@ -40,6 +40,31 @@ void CheckpointCommitter::distribute_checkpoint() {
   member_.apply_state(std::move(state));
 }
 
+void CheckpointCommitter::propose_membership(Membership membership) {
+  ++membership.version;
+  next_membership_ = std::move(membership);
+  // Only the site's etcd outlives the agents, and restarted nodes rely on it only if it has a record.
+  if (!node_.config.is_metadata_store_external || !state_.checkpoint) distribute_membership();
+}
+
+void CheckpointCommitter::distribute_membership() {
+  EpochState state = state_;
+  state.history.membership = *std::exchange(next_membership_, std::nullopt);
+  state.history.node_count = count_nodes(node_.config, state.history.membership);
+  state.is_membership_committed = false;
+  member_.apply_state(std::move(state));
+}
+
+bool CheckpointCommitter::acknowledge_membership(const SubtreeProgress& progress) {
+  if (state_.is_membership_committed ||
+      !is_durable(progress, &SubtreeProgress::saved_membership_count, state_.history.membership.version + 1))
+    return false;
+  EpochState state = state_;
+  state.is_membership_committed = true;
+  member_.apply_state(std::move(state));
+  return true;
+}
+
 bool CheckpointCommitter::verify_shared_directory() {
   if (is_shared_directory_verified_) return true;
   std::optional<NodeId> witness;
@@ -70,16 +95,22 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   }
   const Duration delay = std::min(metadata_store_start_delay, node_.config.checkpoint_interval / 2);
   const bool is_needed = !state_.metadata_store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
-                         state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
+                         next_membership_ || state_.is_stopping ||
+                         (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
   if (!is_needed) return;
   MetadataStoreDriver::Goal goal{get_metadata_id(state_.history.run_id, state_.history.copy_id),
                                  {state_.epoch, member_.get_start().claim_token},
                                  "",
                                  {state_.spares.rbegin(), state_.spares.rend()},
                                  progress.failed_metadata_store_members,
-                                 state_.history.failure_domains};
-  if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
+                                 state_.history.failure_domains,
+                                 state_.history.membership.added_nodes};
+  if (std::optional<Checkpoint> checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint) {
+    if (node_.config.is_metadata_store_external)
+      checkpoint->membership = next_membership_.value_or(state_.history.membership);
     goal.record = encode(*checkpoint);
+  }
+  std::erase_if(goal.hosts, [this](const Member& spare) { return state_.history.is_leaving(spare); });
   // Spares host etcd first, beginning with the last to get a rank, and then the leaves of the tree.
   goal.hosts.insert(goal.hosts.end(), member_.get_active_nodes().rbegin(), member_.get_active_nodes().rend());
   for (const auto& [id, child] : member_.get_children()) {
@@ -112,28 +143,30 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
     node_.highest_claimed_epoch = result.contents->claim.epoch;
     member_.fail(Failure::Kind::rejoin, node_.config.id,
                  fmt::format("epoch {} was claimed", result.contents->claim.epoch));
-  } else if (next_checkpoint_ && result.contents->record == goal.record) {
-    distribute_checkpoint();
+  } else if (result.contents->record == goal.record) {
+    if (next_membership_) distribute_membership();
+    if (next_checkpoint_) distribute_checkpoint();
   }
 }
 
 // The record must survive the same losses as the data.
-bool CheckpointCommitter::has_required_copies() const {
+bool CheckpointCommitter::is_durable(const SubtreeProgress& progress, std::uint64_t SubtreeProgress::*counter,
+                                     std::uint64_t value) const {
+  if (progress.*counter != value || !member_.has_quorum(counter, value)) return false;
   if (!node_.config.shared_directory.empty()) return true;
   std::vector<Member> members = member_.get_active_nodes();
   std::vector<Member> holders = members;
   for (const auto& [id, child] : member_.get_children()) {
     if (!child.is_spare) continue;
     members.push_back({id});
-    if (child.subtree.progress.saved_sequence == state_.sequence) holders.push_back({id});
+    if (child.subtree.progress.*counter == value) holders.push_back({id});
   }
   return storage::measure_spread(node_.list_storage_peers(holders, state_.history)) ==
          storage::measure_spread(node_.list_storage_peers(members, state_.history));
 }
 
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {
-  if (state_.is_acknowledged || progress.saved_sequence != state_.sequence ||
-      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence) || !has_required_copies())
+  if (state_.is_acknowledged || !is_durable(progress, &SubtreeProgress::saved_sequence, state_.sequence))
     return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;

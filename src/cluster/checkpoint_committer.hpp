@@ -19,12 +19,20 @@ class CheckpointCommitter {
   /// The program has finished, so the run's own etcd is about to be deleted. Commits no longer wait for it.
   void bypass_own_store() { is_metadata_store_bypassed_ = !node_.config.is_metadata_store_external; }
 
+  [[nodiscard]] bool can_propose_membership() const {
+    return state_.is_membership_committed && !next_membership_ && !is_metadata_store_bypassed_;
+  }
+  /// Commits `membership` as the next version, in the same steps as a record. Requires can_propose_membership().
+  void propose_membership(Membership membership);
+
   // `progress` is that of all active nodes.
 
   /// Call after every event.
   void drive_store(const SubtreeProgress& progress);
   /// Returns the state that acknowledges the epoch's checkpoint, once enough members have saved it.
   [[nodiscard]] std::optional<EpochState> find_acknowledged_state(const SubtreeProgress& progress) const;
+  /// Sets EpochState::is_membership_committed once enough members have saved it. Returns whether this call did.
+  bool acknowledge_membership(const SubtreeProgress& progress);
   /// Whether the commit is in progress that makes an earlier checkpoint the newest. A program that resumes from a final
   /// checkpoint does not wait for its acknowledgement.
   [[nodiscard]] bool is_committing_selection() const;
@@ -34,10 +42,13 @@ class CheckpointCommitter {
 
  private:
   void distribute_checkpoint();
+  void distribute_membership();
   /// Whether a commit may proceed: a witness sees the shared directory, or there is none. Fails if all of them do not.
   bool verify_shared_directory();
-  /// Whether spares have saved the record where the active nodes are on fewer machines than a checkpoint's copies.
-  [[nodiscard]] bool has_required_copies() const;
+  /// Whether `counter` has reached `value` on all active nodes, on a quorum, and on as many machines as a checkpoint's
+  /// copies.
+  [[nodiscard]] bool is_durable(const SubtreeProgress& progress, std::uint64_t SubtreeProgress::*counter,
+                                std::uint64_t value) const;
 
   Node& node_;
   EpochMember& member_;
@@ -48,6 +59,7 @@ class CheckpointCommitter {
   bool is_shared_directory_verified_ = false;
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
+  std::optional<Membership> next_membership_;  ///< The same.
   std::string metadata_store_error_;
   std::string fatal_error_;
 };

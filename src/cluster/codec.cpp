@@ -12,25 +12,28 @@ namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch, first_line_number,
                                                 message_count, is_followed, is_inexact)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, host_list_hash, added_nodes, non_voters,
+                                                previous_non_voters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, incarnation, is_drain, run_time, is_released, is_replaced)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredMembership, run_id, membership)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index,
+                                                membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of earlier releases lack some members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
-                                                acknowledged_task_count, recoveries, crash_count, kill_count,
-                                                link_failure_count, full_disk_count, excluded_nodes, last_cut,
-                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
-                                                end_epoch, end_exit_status, peak_rss_bytes, has_followers,
-                                                are_outputs_synchronous, are_launches_synchronous, has_single_worker,
-                                                output_branch, parent_branch_line_count, superseding_epoch, sharing,
-                                                node_argument_hashes, failure_domains, has_runtime,
-                                                command_change_epoch, resume_name, abandoned_resume_name,
-                                                shared_argument_hash, argument_hash, checkpoint_argument_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id, acknowledged_task_count, recoveries,
+    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, last_cut, first_epoch,
+    is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status, peak_rss_bytes,
+    has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
+    parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
+    command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash, argument_hash,
+    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,
                                                 command_end, command_hash, are_outputs_local)
@@ -41,37 +44,42 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detec
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id,
                                    rank_zero_id, is_mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end, shared_argument_hash,
-                                   failure_domain)
+                                   failure_domain, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, run_id, epoch, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
                                    is_metadata_store_member_running, failure, silent_neighbours, shared_options,
                                    run_time, is_overwrite, is_relocated, command_id, resume_name, may_have_survivors,
-                                   state_scope, shared_argument_hash, coordinator_epoch, failure_domain)
+                                   state_scope, shared_argument_hash, coordinator_epoch, failure_domain,
+                                   stored_membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options, shared_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
-                                   metadata_store, failure, last_lines, failure_domains)
+                                   metadata_store, failure, last_lines, failure_domains, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored,
-                                   are_copies_leaving, missing_copy_message)
+                                   are_copies_leaving, missing_copy_message, is_membership_committed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time, has_checkpoints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
-                                   terminating_count, failed_metadata_store_members, storage_status, storage_progress,
-                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing)
+                                   terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
+                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing,
+                                   saved_membership_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipRequest, drained_nodes, active_count, added_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostList, nodes, target_active_count, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch, is_unconfirmed)
 
@@ -81,17 +89,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report, steps, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_machine_count, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
-                                   spares, metadata_store_nodes, survivable_losses)
+                                   spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
+                                   removed_nodes, leaving_nodes, drained_nodes, is_membership_settled)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, listen_host, target_active_count, secret,
-                                   directory, shared_directory, output_location, extra_directories, is_local,
-                                   has_launcher, is_resume, is_restart, is_overwrite, overwritten_run_ids, command_id,
-                                   is_metadata_store_external, options, is_shared_memory_enabled, checkpoint_interval,
-                                   failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
-                                   has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,
-                                   is_failure_timeout_adaptive, standby_mode, core_percent, task_thread_count,
-                                   should_wait_for_debugger, standard_output_path, resumed_run_id, rejoin_timeout,
-                                   failure_domain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, added_nodes, listen_host,
+                                   target_active_count, secret, directory, shared_directory, output_location,
+                                   extra_directories, is_local, has_launcher, is_resume, is_restart, is_overwrite,
+                                   overwritten_run_ids, command_id, is_metadata_store_external, options,
+                                   is_shared_memory_enabled, checkpoint_interval, failure_timeout, startup_timeout,
+                                   is_changed_program_accepted, is_math_portable, has_fma, resume_name,
+                                   kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,
+                                   standby_mode, core_percent, task_thread_count, should_wait_for_debugger,
+                                   standard_output_path, resumed_run_id, rejoin_timeout, failure_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 
@@ -122,6 +131,10 @@ template std::string encode_line(const Event&);
 template Event decode_line(std::string_view);
 template std::string encode_line(const ProcessConfig&);
 template ProcessConfig decode_line(std::string_view);
+template std::string encode_line(const MembershipRequest&);
+template MembershipRequest decode_line(std::string_view);
+template std::string encode_line(const HostList&);
+template HostList decode_line(std::string_view);
 template std::string encode_line(const EndNotice&);
 template EndNotice decode_line(std::string_view);
 template std::string encode_line(const AgentMessage&);

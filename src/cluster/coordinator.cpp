@@ -16,6 +16,8 @@ constexpr Duration exclusion_time = std::chrono::minutes(5);
 constexpr std::size_t max_returned_peer_count = 3;
 /// A longer epoch shows that the coordinator's network works, even without checkpoints.
 constexpr Duration silent_peer_period = std::chrono::minutes(1);
+/// A SIGTERM that is meant for the whole run reaches all nodes within this time, so it causes no drain.
+constexpr Duration drain_delay = std::chrono::seconds(1);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -38,13 +40,19 @@ Coordinator::Coordinator(Node& node, EpochMember& member) : node_(node), member_
     const Recovery& recovery = state_.history.recoveries.back();
     node.log(fmt::format(
         "epoch {} starts on {} of {} nodes from {}; cause: {}", state_.epoch, active_count,
-        node.config.target_active_count,
+        state_.history.get_target_active_count(node.config),
         state_.checkpoint ? fmt::format("the checkpoint at task {}", recovery.resumed_position) : "the beginning",
         recovery.cause));
   } else if (!state_.checkpoint && active_count < node.config.target_active_count) {
     node.log(fmt::format("starting on {} of {} nodes; the others can join at a checkpoint", active_count,
                          node.config.target_active_count));
   }
+}
+
+void Coordinator::handle_request(const MembershipRequest& request) {
+  is_resize_requested_ |= request.active_count.has_value();
+  changer_.handle_request(request);
+  advance_membership();
 }
 
 void Coordinator::handle_relay(const Relay& relay) {
@@ -82,6 +90,33 @@ void Coordinator::handle_tick() {
   node_.host.emit_event(
       Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress, total.load_percents});
   update_lagging_spares();
+  advance_membership();
+  advance_drains(total.progress);
+  notify_removed_node();
+}
+
+void Coordinator::advance_drains(const SubtreeProgress& progress) {
+  if (state_.is_stopping) return;
+  const std::vector<NodeId> terminating_nodes = list_terminating_nodes(progress);
+  if (std::exchange(terminating_count_, terminating_nodes.size()) < terminating_nodes.size())
+    termination_time_ = node_.get_time();
+  if (!terminating_nodes.empty() && node_.get_time() - termination_time_ >= drain_delay)
+    changer_.add_terminating_nodes(terminating_nodes);
+  if (!progress.is_all_running || !state_.is_acknowledged) return;
+  request_handover(false);
+  // A spare's follower is ready once it has reached a checkpoint.
+  if (!handover_cause_ && (changer_.needs_checkpoint() || is_growth_requested()) &&
+      std::exchange(requested_sequence_, state_.sequence) != state_.sequence)
+    program_.request_checkpoint();
+}
+
+void Coordinator::notify_removed_node() {
+  const Membership& membership = state_.history.membership;
+  if (membership.added_nodes.empty() || membership.non_voters.empty() || node_.config.has_launcher) return;
+  const auto next = membership.non_voters.upper_bound(notified_node_);
+  notified_node_ = next != membership.non_voters.end() ? *next : *membership.non_voters.begin();
+  if (!find_rank(member_.list_members(), notified_node_))
+    node_.peers.send(notified_node_, Redirect{node_.config.id, membership.added_nodes, state_.history.run_id});
 }
 
 void Coordinator::announce_restore() {
@@ -122,19 +157,45 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                                      node_.get_run_time().value_or(Duration::zero())))
     state.follower_sequence = state.sequence;
   state.history.has_followers |= state.follower_sequence != 0;
-  // The programs wait for the checkpoint of a handover, so one is requested only right after another has succeeded.
-  const bool may_hand_over = has_progressed && !handover_cause_ && !state.is_stopping;
   member_.apply_state(std::move(state));
-  if (!may_hand_over) return;
+  advance_membership();
+  if (has_progressed) request_handover(true);
+}
+
+bool Coordinator::is_growth_requested() const {
+  return is_resize_requested_ && !list_available_spares(state_).empty() &&
+         member_.get_active_nodes().size() < state_.history.get_target_active_count(node_.config);
+}
+
+std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed) const {
+  const std::vector<Member>& active_nodes = member_.get_active_nodes();
+  const std::size_t target_count = state_.history.get_target_active_count(node_.config);
   std::vector<Member> spares = list_available_spares(state_);
+  const auto is_leaving = std::bind_front(&RunHistory::is_leaving, &state_.history);
+  if (const auto leaving = std::ranges::find_if(active_nodes, is_leaving); leaving != active_nodes.end()) {
+    if (spares.empty() && std::ranges::all_of(active_nodes, is_leaving)) return std::nullopt;
+    return node_.describe(leaving->node) + " hands over its tiles";
+  }
+  if (active_nodes.size() > target_count) return fmt::format("the run shrinks to {} active nodes", target_count);
+  // The programs wait for the checkpoint of a handover, so an optional one follows right after another has succeeded.
+  if (!has_progressed && !is_growth_requested()) return std::nullopt;
+  const std::size_t available_count = std::min(spares.size(), target_count - active_nodes.size());
   std::erase_if(spares, [&](const Member& spare) {
     return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
   });
-  const std::size_t active_count = member_.get_active_nodes().size();
-  const std::size_t added_count = std::min(spares.size(), node_.config.target_active_count - active_count);
-  if (!is_handover_due(active_count, added_count, node_.get_time() - start_time_)) return;
-  handover_cause_ = node_.describe(spares.front().node) + " rejoins the run";
-  program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
+  const std::size_t added_count = std::min(spares.size(), available_count);
+  const bool is_due = is_growth_requested()
+                          ? added_count == available_count
+                          : is_handover_due(active_nodes.size(), added_count, node_.get_time() - start_time_);
+  if (!is_due) return std::nullopt;
+  const NodeId node = spares.front().node;
+  return node_.describe(node) + (node < node_.config.nodes.size() ? " rejoins the run" : " joins the active nodes");
+}
+
+void Coordinator::request_handover(bool has_progressed) {
+  if (handover_cause_ || state_.is_stopping || program_.get_node_report().is_finishing) return;
+  handover_cause_ = find_handover_cause(has_progressed);
+  if (handover_cause_) program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
 }
 
 // A machine that loses many incoming packets finds each peer silent in turn, while they still hear it.
@@ -154,7 +215,8 @@ Failure Coordinator::choose_suspect(Failure failure) {
   if (!is_own_link || suspect == member_.get_active_nodes().end()) return failure;
   if (std::ranges::count(silent_members, *suspect) == 0) silent_members.push_back(*suspect);
   // A peer that has not returned may really have failed, and a single one may have a bad link of its own.
-  if (returned_nodes.size() < std::clamp<std::size_t>(node_.config.nodes.size() - 1, 2, max_returned_peer_count))
+  if (returned_nodes.size() <
+      std::clamp<std::size_t>(member_.get_quorum().list_voters().size() - 1, 2, max_returned_peer_count))
     return failure;
   return {failure.epoch, Failure::Kind::node_silent, self,
           fmt::format("{} has found {} running peers silent in a row; {}", node_.describe(self), returned_nodes.size(),
@@ -162,7 +224,9 @@ Failure Coordinator::choose_suspect(Failure failure) {
           failure.detection_time};
 }
 
-void Coordinator::hand_over() {
+void Coordinator::hand_over(const SubtreeProgress& progress) {
+  // No tile moves to a node that has received SIGTERM since the request.
+  changer_.add_terminating_nodes(list_terminating_nodes(progress));
   const std::string cause = handover_cause_.value();
   node_.log(fmt::format("at the checkpoint at task {}, {}", state_.history.acknowledged_task_count, cause));
   member_.fail(Failure::Kind::handover, node_.config.id, cause);
@@ -218,11 +282,12 @@ void Coordinator::check_end(const SubtreeState& total) {
   outcome_ = std::move(outcome);
 }
 
-std::size_t Coordinator::count_terminating_spares() const {
-  std::size_t count = 0;
-  for (const auto& [id, child] : member_.get_children())
-    count += child.is_spare ? child.subtree.progress.terminating_count : 0;
-  return count;
+std::vector<NodeId> Coordinator::list_terminating_nodes(const SubtreeProgress& progress) const {
+  std::vector<NodeId> nodes = progress.terminating_nodes;
+  for (const auto& [id, child] : member_.get_children()) {
+    if (child.is_spare) std::ranges::copy(child.subtree.progress.terminating_nodes, std::back_inserter(nodes));
+  }
+  return nodes;
 }
 
 // Spares hold copies of a checkpoint only if the active nodes are too few or too close together.
@@ -230,13 +295,18 @@ bool Coordinator::may_lose_copies(std::size_t terminating_count) const {
   return node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
 }
 
-// SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure if the others can recover.
-bool Coordinator::is_stop_requested(std::size_t terminating_active_count) const {
-  const std::size_t active_count = member_.get_active_nodes().size();
-  const std::size_t terminating_count = terminating_active_count + count_terminating_spares();
-  const std::size_t remaining_count = active_count + state_.spares.size() - terminating_count;
-  const bool can_others_recover = node_.config.is_quorum(remaining_count, false) && !may_lose_copies(terminating_count);
-  return terminating_count > remaining_count || (2 * terminating_active_count > active_count && !can_others_recover);
+// SIGTERM on a minority of the nodes, as at the shutdown of one machine, drains them if the others can recover. Nodes
+// that have just been drained still count, since the signals of one request to stop may be seconds apart.
+bool Coordinator::is_stop_requested(const SubtreeProgress& progress) const {
+  const std::vector<NodeId> terminating_nodes = list_terminating_nodes(progress);
+  if (terminating_nodes.empty()) return false;
+  std::set<NodeId> remaining_nodes;
+  for (const Member& member : member_.list_members()) remaining_nodes.insert(member.node);
+  for (const NodeId node : terminating_nodes) remaining_nodes.erase(node);
+  const bool can_others_recover =
+      member_.get_quorum().is_reached_by(remaining_nodes) && !may_lose_copies(terminating_nodes.size());
+  return terminating_nodes.size() + changer_.count_terminated_nodes() > remaining_nodes.size() ||
+         (2 * progress.terminating_nodes.size() > member_.get_active_nodes().size() && !can_others_recover);
 }
 
 void Coordinator::process_events() {
@@ -244,6 +314,7 @@ void Coordinator::process_events() {
   const SubtreeState total = member_.aggregate_subtree();
   const SubtreeProgress& progress = total.progress;
   if (auto state = committer_.find_acknowledged_state(progress)) acknowledge_checkpoint(*std::move(state));
+  if (committer_.acknowledge_membership(progress)) advance_membership();
   admission_.admit_spares(progress);
   if (progress.has_runtime) announce_runtime();
   if (progress.sharing > state_.history.sharing) {
@@ -263,15 +334,15 @@ void Coordinator::process_events() {
   if (schedule_ && !handover_cause_ &&
       schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
     program_.request_checkpoint();
-  if (progress.is_all_standing_by) return hand_over();
-  if (!state_.is_stopping && is_stop_requested(progress.terminating_count)) {
+  if (progress.is_all_standing_by) return hand_over(progress);
+  if (!state_.is_stopping && is_stop_requested(progress)) {
     node_.log("received SIGTERM; stopping after a final checkpoint");
     EpochState state = state_;
     state.is_stopping = true;
     member_.apply_state(std::move(state));
   }
   if (!state_.is_stopping && !state_.are_copies_leaving && !node_.config.has_launcher &&
-      may_lose_copies(progress.terminating_count + count_terminating_spares())) {
+      may_lose_copies(list_terminating_nodes(progress).size())) {
     EpochState state = state_;
     state.are_copies_leaving = true;
     member_.apply_state(std::move(state));

@@ -2,6 +2,7 @@
 
 #include "cluster/checkpoint_committer.hpp"
 #include "cluster/follower_schedule.hpp"
+#include "cluster/membership_changer.hpp"
 #include "cluster/output_forwarder.hpp"
 #include "cluster/recovery_timer.hpp"
 #include "cluster/spare_admission.hpp"
@@ -16,6 +17,7 @@ class Coordinator final : public RootObserver {
   Coordinator(Node& node, EpochMember& member);
 
   void handle_join(NodeId peer, const Join& join) { admission_.handle_join(peer, join); }
+  void handle_request(const MembershipRequest& request);
   /// Call after EpochMember::handle_tick().
   void handle_tick();
   /// Call after EpochMember::process_events().
@@ -37,10 +39,21 @@ class Coordinator final : public RootObserver {
   void announce_runtime();
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
-  void hand_over();
-  [[nodiscard]] std::size_t count_terminating_spares() const;
+  void hand_over(const SubtreeProgress& progress);
+  /// Returns why the active nodes should change at the next checkpoint.
+  [[nodiscard]] std::optional<std::string> find_handover_cause(bool has_progressed) const;
+  void request_handover(bool has_progressed);
+  /// Whether the user has asked for more active nodes, and a spare is to become one.
+  [[nodiscard]] bool is_growth_requested() const;
+  void advance_membership() { changer_.advance(!program_.get_node_report().is_finishing); }
+  /// Starts the drain of the nodes that have received SIGTERM, and requests the checkpoints that drains wait for.
+  void advance_drains(const SubtreeProgress& progress);
+  /// Tells one removed node where the run is, since all the nodes that it knows of may be gone.
+  void notify_removed_node();
+  /// `progress` is that of the active nodes. The result includes spares.
+  [[nodiscard]] std::vector<NodeId> list_terminating_nodes(const SubtreeProgress& progress) const;
   [[nodiscard]] bool may_lose_copies(std::size_t terminating_count) const;
-  [[nodiscard]] bool is_stop_requested(std::size_t terminating_active_count) const;
+  [[nodiscard]] bool is_stop_requested(const SubtreeProgress& progress) const;
   void check_end(const SubtreeState& total);
 
   Node& node_;
@@ -51,11 +64,17 @@ class Coordinator final : public RootObserver {
   SpareAdmission admission_{node_, member_};
   OutputForwarder output_{node_, member_};
   CheckpointCommitter committer_{node_, member_};
+  MembershipChanger changer_{node_, member_, committer_};
   RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;
   FollowerSchedule follower_schedule_;
   std::optional<std::string> handover_cause_;
+  std::size_t terminating_count_ = 0;
+  Duration termination_time_{0};          ///< When `terminating_count_` last grew.
+  std::uint64_t requested_sequence_ = 0;  ///< The EpochState::sequence at the last request of advance_drains().
+  bool is_resize_requested_ = false;
+  NodeId notified_node_ = 0;
   std::string storage_status_;
   std::string storage_progress_;
   std::uint32_t no_quorum_tick_count_ = 0;

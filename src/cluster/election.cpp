@@ -48,9 +48,20 @@ void Election::handle_message(NodeId peer, const Message& message) {
   if (const auto* promise = std::get_if<Promise>(&message)) handle_promise(peer, *promise);
 }
 
+void Election::learn_addresses(const ProbeResponse& response) {
+  for (const Membership* membership : {&response.state.history.membership, &response.stored_membership.membership}) {
+    const bool has_further_nodes = count_nodes(node_.config, *membership) > node_.config.get_node_count();
+    if (has_further_nodes && !has_other_host_list(node_.config, *membership))
+      node_.learn_addresses(membership->added_nodes);
+  }
+}
+
 void Election::handle_response(NodeId peer, const ProbeResponse& response) {
   if (response.run_time) node_.advance_run_time(*response.run_time);
   if (!is_probing()) return;
+  learn_addresses(response);
+  if (peer >= node_.config.get_node_count()) return;
+  is_quorum_known_ = false;
   if (responses_.insert_or_assign(peer, response).second) progress_time_ = node_.get_time();
   // The start-up timeout does not run out while further nodes keep arriving.
   if (std::exchange(answer_ticks_[peer], tick_count_) == 0 && majority_time_) majority_time_ = node_.get_time();
@@ -63,14 +74,17 @@ void Election::handle_response(NodeId peer, const ProbeResponse& response) {
 
 void Election::handle_promise(NodeId peer, const Promise& promise) {
   if (stage_ != Stage::preparing || promise.epoch != proposal_.epoch || awaited_promises_.erase(peer) == 0) return;
-  if (promise.response) responses_[peer] = *promise.response;
+  if (promise.response) {
+    learn_addresses(*promise.response);
+    responses_[peer] = *promise.response;
+  }
   progress_time_ = node_.get_time();
 }
 
 void Election::handle_lost_peer(NodeId peer) {
   expected_nodes_.erase(peer);
   awaited_promises_.erase(peer);
-  responses_.erase(peer);
+  if (responses_.erase(peer) != 0) is_quorum_known_ = false;
 }
 
 bool Election::has_restarted_node() const {
@@ -80,9 +94,10 @@ bool Election::has_restarted_node() const {
 void Election::handle_tick() {
   if (!is_probing()) return;
   ++tick_count_;
+  is_quorum_known_ = false;
   // Repeated probes keep the answers fresh, and keep the other agents from starting elections of their own.
   std::vector<NodeId> targets;
-  for (NodeId peer = 0; peer < node_.config.nodes.size(); ++peer) {
+  for (NodeId peer = 0; peer < node_.config.get_node_count(); ++peer) {
     const std::uint32_t age = tick_count_ - answer_ticks_[peer];
     if (age > node_.config.get_heartbeats_per_timeout()) responses_.erase(peer);
     if (!responses_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
@@ -93,18 +108,27 @@ void Election::handle_tick() {
 
 void Election::report_missing_nodes() {
   report_time_ = node_.get_time() + report_interval;
-  const std::size_t node_count = node_.config.nodes.size();
+  const RunChoice run = choose_run(node_.config, responses_);
+  const std::set<NodeId> voters = run.quorum.list_voters();
+  std::size_t present_count = 0;
   std::vector<std::string> names;
-  for (NodeId peer = 0; peer < node_count && names.size() <= max_listed_nodes; ++peer) {
-    if (!responses_.contains(peer)) names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
+  for (const NodeId peer : voters) {
+    if (responses_.contains(peer)) {
+      ++present_count;
+    } else if (names.size() <= max_listed_nodes) {
+      names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
+    }
   }
+  // Voters with empty disks cannot rule out that the removed nodes have returned meanwhile.
+  if (names.empty()) names.emplace_back("the removed nodes");
   RunStatus status;
   status.epoch = node_.state.last_epoch;
   status.state = status.epoch == 0 ? "starting" : "recovering";
   status.last_acknowledged_position = node_.state.history.acknowledged_task_count;
   status.spares = get_present_nodes();
-  status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", responses_.size(),
-                               node_count, fmt::join(names, ", "));
+  status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", present_count,
+                               voters.size(), fmt::join(names, ", "));
+  status.added_nodes = node_.config.added_nodes;
   if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
     status.message += may_discard_live_run(node_.config, responses_)
                           ? fmt::format("; they may still be running this command, whose checkpoints {} would delete. ",
@@ -121,7 +145,8 @@ void Election::report_missing_nodes() {
 Duration Election::get_wait_time() const { return majority_time_ ? node_.get_time() - *majority_time_ : Duration(0); }
 
 bool Election::is_probing_complete() const {
-  if (responses_.size() == node_.config.nodes.size()) return true;
+  if (has_all_nodes_) return true;
+  if (!majority_time_) return false;
   // The minimum wait lets an agent that its launcher restarts take part at once.
   const Duration now = node_.get_time();
   const Duration timeout = node_.config.failure_timeout;
@@ -132,6 +157,7 @@ bool Election::is_probing_complete() const {
 std::optional<Outcome> Election::start_claim() {
   const RunChoice run = choose_run(node_.config, responses_);
   if (!run.conflict.empty()) return Outcome{0, 1, false, run.conflict, {}, {}};
+  node_.learn_addresses(run.membership.added_nodes);
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
   chosen_run_id_ = run.get_run_id();
   proposal_.run_id = run.latest != nullptr ? chosen_run_id_ : proposal_.claim_token;
@@ -163,19 +189,42 @@ std::optional<Outcome> Election::start_claim() {
     start_prepare();
     return std::nullopt;
   }
-  node_.metadata_store_driver.set_goal(
-      {get_metadata_id(proposal_.run_id, proposal_.copy_id), {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
-      reachable_metadata_store);
+  node_.metadata_store_driver.set_goal({get_metadata_id(proposal_.run_id, proposal_.copy_id),
+                                        {proposal_.epoch, proposal_.claim_token},
+                                        "",
+                                        {},
+                                        {},
+                                        {},
+                                        node_.config.added_nodes},
+                                       reachable_metadata_store);
   stage_ = Stage::claiming;
   progress_time_ = node_.get_time();
   return std::nullopt;
+}
+
+// The site's etcd stands in for a rolled-back disk, which may also have forgotten that its quorum was replaced.
+bool Election::adopt_stored_membership() {
+  if (!proposal_.stored_checkpoint) return false;
+  const std::optional<Membership> membership = std::exchange(proposal_.stored_checkpoint->membership, std::nullopt);
+  if (!membership || membership->version == 0) return false;
+  const RunChoice run = choose_run(node_.config, responses_);
+  const bool is_known = node_.stored_membership.run_id == proposal_.run_id &&
+                        !is_newer_membership(*membership, node_.stored_membership.membership);
+  if (is_known || run.needs_all_nodes || !is_newer_membership(*membership, run.membership)) return false;
+  node_.stored_membership = {proposal_.run_id, *membership};
+  return true;
 }
 
 std::optional<Outcome> Election::check_claim() {
   const MetadataStoreDriver::Result result = node_.metadata_store_driver.get_result();
   if (result.contents && result.contents->claim.token == proposal_.claim_token) {
     if (!result.contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(result.contents->record);
-    start_prepare();
+    if (adopt_stored_membership()) {
+      node_.highest_claimed_epoch = proposal_.epoch;
+      stage_ = Stage::lost;
+    } else {
+      start_prepare();
+    }
   } else if (result.contents) {
     // Another candidate holds this epoch. If it has failed, the next attempt must claim a higher one.
     node_.highest_claimed_epoch = result.contents->claim.epoch;
@@ -206,10 +255,14 @@ void Election::start_prepare() {
 
 std::optional<EpochPlan> Election::process_events() {
   if (stage_ == Stage::probing) {
-    if (!node_.config.is_quorum(responses_.size(), responses_.contains(0))) {
-      majority_time_.reset();
-    } else if (!majority_time_) {
-      majority_time_ = node_.get_time();
+    if (!std::exchange(is_quorum_known_, true)) {
+      const RunChoice run = choose_run(node_.config, responses_);
+      has_all_nodes_ = run.has_all_nodes;
+      if (!has_quorum(run.quorum, responses_)) {
+        majority_time_.reset();
+      } else if (!majority_time_) {
+        majority_time_ = node_.get_time();
+      }
     }
     if (auto outcome = is_probing_complete() ? start_claim() : std::nullopt) return std::move(*outcome);
   }
@@ -227,6 +280,8 @@ std::optional<EpochPlan> Election::process_events() {
     return std::nullopt;
   }
   proposal_.election_time = node_.get_time() - idle_time_;
+  // A node may have joined an earlier run, or under another host list.
+  responses_.erase(responses_.lower_bound(count_nodes(node_.config, run.membership)), responses_.end());
   return plan_epoch(node_.config, proposal_, responses_);
 }
 

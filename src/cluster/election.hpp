@@ -35,6 +35,8 @@ class Election {
  private:
   enum class Stage { probing, claiming, preparing, lost };
 
+  /// So that the next probes reach the nodes that `response` knows of.
+  void learn_addresses(const ProbeResponse& response);
   void handle_response(NodeId peer, const ProbeResponse& response);
   void handle_promise(NodeId peer, const Promise& promise);
   [[nodiscard]] bool is_probing_complete() const;
@@ -43,6 +45,8 @@ class Election {
   // These two return the outcome of a run that cannot start.
   std::optional<Outcome> start_claim();
   std::optional<Outcome> check_claim();
+  /// Returns whether the record in the site's etcd has a newer membership, so that the probing must begin again.
+  bool adopt_stored_membership();
   void start_prepare();
 
   Node& node_;
@@ -53,6 +57,8 @@ class Election {
   Duration progress_time_;  ///< When the stage began or the last new answer arrived.
   Duration report_time_;
   std::optional<Duration> majority_time_;  ///< Since when a quorum has been present without a newcomer.
+  bool has_all_nodes_ = false;             ///< See RunChoice.
+  bool is_quorum_known_ = false;           ///< The two members above reflect `responses_`.
   std::uint32_t tick_count_ = 0;
   Stage stage_ = Stage::probing;
   ProbeResponses responses_;

@@ -18,6 +18,8 @@ void notify_silent_nodes(Platform& platform, const AgentConfig& config, const En
                          const std::function<bool()>& is_obsolete) {
   Clock& clock = platform.get_clock();
   const Duration end_time = clock.get_time() + config.rejoin_timeout.value_or(default_rejoin_timeout);
+  AgentConfig addresses = config;
+  addresses.added_nodes = notice.added_nodes;
   Credentials credentials = create_credentials(config);
   credentials.node_index = any_node;
   std::set<NodeId> pending_nodes(notice.nodes.begin(), notice.nodes.end());
@@ -27,7 +29,7 @@ void notify_silent_nodes(Platform& platform, const AgentConfig& config, const En
     Endpoint endpoint(platform, credentials, nullptr, {.is_encrypted = true});
     std::map<ConnectionId, NodeId> nodes;
     for (const NodeId node : pending_nodes) {
-      const ConnectionId connection = endpoint.connect(config.get_address(node, Service::agent), node);
+      const ConnectionId connection = endpoint.connect(addresses.get_address(node, Service::agent), node);
       endpoint.send(connection, encode(Message(notice.end)));
       nodes[connection] = node;
     }

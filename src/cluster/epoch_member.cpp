@@ -38,7 +38,8 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.has_stopped |= other.has_stopped;
   progress.needs_abort |= other.needs_abort;
   progress.sharing = std::max(progress.sharing, other.sharing);
-  progress.terminating_count += other.terminating_count;
+  progress.saved_membership_count = std::min(progress.saved_membership_count, other.saved_membership_count);
+  std::ranges::copy(other.terminating_nodes, std::back_inserter(progress.terminating_nodes));
   std::ranges::copy(other.failed_metadata_store_members, std::back_inserter(progress.failed_metadata_store_members));
   if (progress.storage_status.empty() || (storage::is_missing_copy_message(other.storage_status) &&
                                           !storage::is_missing_copy_message(progress.storage_status)))
@@ -67,6 +68,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   parent_ = find_parent(start_.active_nodes, rank);
   for (const NodeId child : list_active_children(start_.active_nodes, rank)) children_[child];
   awaited_process_id_count_ += children_.size();
+  for (const Member& member : start_.active_nodes) active_ids_.insert(member.node);
   if (rank == 0) {
     for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
   }
@@ -123,13 +125,16 @@ void EpochMember::save_state() {
   state_version_ = node_.save_state();
 }
 
-std::vector<StoragePeer> EpochMember::list_live_nodes() const {
+std::vector<Member> EpochMember::list_members() const {
   std::vector<Member> members = start_.active_nodes;
   members.insert(members.end(), state_.spares.begin(), state_.spares.end());
-  return node_.list_storage_peers(members, state_.history);
+  return members;
 }
 
-void EpochMember::update_storage_membership() { node_.storage_server->set_membership(state_.epoch, list_live_nodes()); }
+void EpochMember::update_storage_membership() {
+  quorum_ = create_quorum(node_.config, state_.history.membership);
+  node_.storage_server->set_membership(state_.epoch, node_.list_storage_peers(list_members(), state_.history), quorum_);
+}
 
 void EpochMember::probe_former_neighbours() {
   // Active nodes answer a Join with a Redirect, except for the coordinator, which has admitted this node.
@@ -156,11 +161,15 @@ void EpochMember::update_standbys(const CommitRecord& record) {
 }
 
 void EpochMember::apply_state(EpochState state) {
+  node_.learn_addresses(state.history.membership.added_nodes);
   node_.peers.send(get_child_ids(), state);
   const EpochState previous = std::exchange(state_, std::move(state));
   node_.state.history = state_.history;
-  if (state_.spares != previous.spares) {
-    update_storage_membership();
+  const bool has_new_membership = state_.history.membership.version != previous.history.membership.version;
+  const bool has_new_holders =
+      state_.spares != previous.spares || state_.history.departures != previous.history.departures;
+  if (has_new_membership || has_new_holders) update_storage_membership();
+  if (has_new_holders) {
     // The next checkpoint may be in progress.
     if (!storage::ReplicaPlacement(node_.list_storage_peers(start_.active_nodes, state_.history), 0)
              .are_members_sufficient())
@@ -168,7 +177,8 @@ void EpochMember::apply_state(EpochState state) {
   }
   const bool is_verified = node_.fallback_state && (state_.is_restored || state_.is_acknowledged);
   if (is_verified) node_.fallback_state.reset();
-  if (state_.sequence != previous.sequence || is_verified || state_.history.has_runtime != previous.history.has_runtime)
+  if (state_.sequence != previous.sequence || is_verified ||
+      state_.history.has_runtime != previous.history.has_runtime || has_new_membership)
     save_state();
   node_.apply_metadata_store_config(state_.metadata_store);
   const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
@@ -179,10 +189,11 @@ void EpochMember::apply_state(EpochState state) {
     update_standbys(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
-  const bool has_new_status = is_new || state_.spares != previous.spares ||
+  const bool has_new_status = is_new || has_new_holders ||
+                              state_.is_membership_committed != previous.is_membership_committed ||
                               state_.metadata_store.version != previous.metadata_store.version ||
                               state_.missing_copy_message != previous.missing_copy_message;
-  if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged && has_new_status))
+  if (rank_ == 0 || (!node_.config.has_launcher && (state_.is_acknowledged || is_released()) && has_new_status))
     node_.host.emit_event(create_status());
   if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
 }
@@ -278,14 +289,11 @@ void EpochMember::remove_spare(NodeId node) {
 }
 
 bool EpochMember::has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const {
-  std::size_t count = start_.active_nodes.size();
-  bool has_node_zero = std::ranges::count(start_.active_nodes, 0U, &Member::node) != 0;
-  for (const auto& [id, child] : children_) {
-    if (!child.is_spare || child.subtree.progress.*counter < minimum) continue;
-    ++count;
-    has_node_zero |= id == 0;
-  }
-  return node_.config.is_quorum(count, has_node_zero);
+  return quorum_.is_reached([&](NodeId node) {
+    if (active_ids_.contains(node)) return true;
+    const auto child = children_.find(node);
+    return child != children_.end() && child->second.subtree.progress.*counter >= minimum;
+  });
 }
 
 void EpochMember::announce_printed_lines(std::uint64_t line_count) {
@@ -299,7 +307,9 @@ void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, 
 
 void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
   if (children_.at(child).is_spare) {
-    node_.log("the spare " + node_.describe(child) + cause);
+    const auto departure = state_.history.departures.find(child);
+    const bool is_drained = departure != state_.history.departures.end() && departure->second.is_released;
+    node_.log(is_drained ? node_.describe(child) + " has left the run" : "the spare " + node_.describe(child) + cause);
     return remove_spare(child);
   }
   fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child,
@@ -362,7 +372,8 @@ SubtreeState EpochMember::aggregate_subtree() const {
   SubtreeState total{state_.epoch, parent_heartbeat_time_, {}, {}};
   total.progress.saved_sequence = saved_sequence_;
   total.progress.join_count = state_.join_count;
-  total.progress.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
+  total.progress.saved_membership_count = saved_membership_count_;
+  if (node_.host.is_termination_requested()) total.progress.terminating_nodes = {node_.config.id};
   if (const auto name = node_.get_failed_metadata_store_member())
     total.progress.failed_metadata_store_members = {*name};
   if (program_) {
@@ -393,8 +404,8 @@ void EpochMember::report_to_parent(bool is_forced) {
 
 bool EpochMember::is_shared_directory_witness(NodeId spare) const {
   const AgentConfig& config = node_.config;
-  const std::string& host = config.nodes[start_.active_nodes[0].node].host;
-  const auto is_on_host = [&](NodeId node) { return config.nodes[node].host == host; };
+  const std::string& host = config.get_node(start_.active_nodes[0].node).host;
+  const auto is_on_host = [&](NodeId node) { return config.get_node(node).host == host; };
   return !config.shared_directory.empty() && !is_on_host(spare) &&
          std::ranges::all_of(start_.active_nodes, is_on_host, &Member::node);
 }
@@ -405,7 +416,10 @@ void EpochMember::process_events() {
       is_shared_directory_witness(node_.config.id))
     is_shared_state_visible_ = has_shared_state(node_.platform.get_disk(), node_.config, node_.state);
   if (node_.state_file.is_saved(state_version_)) {
-    if (!node_.fallback_state) saved_sequence_ = state_.sequence;
+    if (!node_.fallback_state) {
+      saved_sequence_ = state_.sequence;
+      saved_membership_count_ = state_.history.membership.version + 1;
+    }
   } else if (const std::string error = node_.state_file.get_error(); !error.empty()) {
     fail(Failure::Kind::node_lost, node_.config.id, node_.describe(node_.config.id) + " cannot write: " + error);
   }
@@ -429,6 +443,30 @@ void EpochMember::process_events() {
   report_to_parent(false);
 }
 
+bool EpochMember::is_released() const {
+  return !rank_ && state_.history.is_leaving({node_.config.id, node_.incarnation}) &&
+         state_.history.departures.at(node_.config.id).is_released;
+}
+
+void EpochMember::describe_membership(RunStatus& status) const {
+  const Membership& membership = state_.history.membership;
+  status.added_nodes = membership.added_nodes;
+  status.non_voters.assign(membership.non_voters.begin(), membership.non_voters.end());
+  status.is_membership_settled = state_.is_membership_committed && !membership.previous_non_voters;
+  // A removal counts once its joint version is committed, which the version after that implies.
+  std::set<NodeId> removed_nodes = membership.non_voters;
+  if (membership.previous_non_voters)
+    std::erase_if(removed_nodes, [&](NodeId node) { return !membership.previous_non_voters->contains(node); });
+  for (const Member& member : list_members()) {
+    const bool is_leaving = state_.history.is_leaving(member);
+    if (is_leaving && state_.history.departures.at(member.node).is_released) continue;
+    if (is_leaving) status.leaving_nodes.push_back(member.node);
+    if (removed_nodes.erase(member.node) != 0 || is_leaving) status.is_membership_settled = false;
+  }
+  status.drained_nodes.assign(state_.history.drained_nodes.begin(), state_.history.drained_nodes.end());
+  status.removed_nodes.assign(removed_nodes.begin(), removed_nodes.end());
+}
+
 RunStatus EpochMember::create_status() const {
   RunStatus status;
   status.epoch = state_.epoch;
@@ -444,10 +482,12 @@ RunStatus EpochMember::create_status() const {
   status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
   status.spares = get_node_ids(state_.spares);
-  const std::uint64_t acknowledged_sequence = state_.sequence - (state_.is_acknowledged ? 0 : 1);
-  if (status.state == "running" && status.last_acknowledged_position != 0 &&
-      (acknowledged_sequence >= placed_sequence_ || !node_.config.shared_directory.empty()))
-    status.survivable_losses = find_survivable_losses(node_.config, list_live_nodes());
+  describe_membership(status);
+  std::vector<StoragePeer> live_nodes = node_.list_storage_peers(list_members(), state_.history);
+  std::erase_if(live_nodes, [](const StoragePeer& peer) { return peer.is_leaving; });
+  if (status.state == "running" && status.last_acknowledged_position != 0 && !live_nodes.empty() &&
+      (get_acknowledged_sequence() >= placed_sequence_ || !node_.config.shared_directory.empty()))
+    status.survivable_losses = find_survivable_losses(node_.config, quorum_.voter_sets.back(), live_nodes);
   for (const MetadataStoreMember& member : state_.metadata_store.members) {
     if (member.is_voter) status.metadata_store_nodes.push_back(member.node);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "cluster/program_monitor.hpp"
@@ -61,6 +63,14 @@ class EpochMember {
   [[nodiscard]] const EpochState& get_state() const { return state_; }
   [[nodiscard]] const std::vector<Member>& get_active_nodes() const { return start_.active_nodes; }
   [[nodiscard]] const std::map<NodeId, Child>& get_children() const { return children_; }
+  /// The active nodes, and then the spares.
+  [[nodiscard]] std::vector<Member> list_members() const;
+  [[nodiscard]] const Quorum& get_quorum() const { return quorum_; }
+  [[nodiscard]] std::uint64_t get_acknowledged_sequence() const {
+    return state_.sequence - (state_.is_acknowledged ? 0 : 1);
+  }
+  /// Whether this agent has been drained, and may exit.
+  [[nodiscard]] bool is_released() const;
   /// Set once this agent must leave the epoch.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   [[nodiscard]] std::optional<NodeId> get_parent() const { return parent_; }
@@ -103,14 +113,15 @@ class EpochMember {
   void probe_former_neighbours();
   [[nodiscard]] StandbyState get_standby_state() const;
   void update_standbys(const CommitRecord& record);
-  /// The active nodes, and then the spares.
-  [[nodiscard]] std::vector<StoragePeer> list_live_nodes() const;
+  void describe_membership(RunStatus& status) const;
   void update_storage_membership();
   void report_to_parent(bool is_forced);
 
   Node& node_;
   const EpochStart start_;
   EpochState state_;
+  absl::flat_hash_set<NodeId> active_ids_;
+  Quorum quorum_;  ///< Of the membership in `state_`.
   std::map<NodeId, Child> children_;
   std::optional<ProgramMonitor> program_;
   RootObserver* root_observer_ = nullptr;
@@ -127,6 +138,7 @@ class EpochMember {
   ProcessIds process_ids_;
   std::size_t awaited_process_id_count_ = 1;  ///< One list from this node and one from each child.
   std::uint64_t saved_sequence_ = 0;
+  std::uint64_t saved_membership_count_ = 0;
   std::uint64_t state_version_ = 0;  ///< The version of the state file that holds `state_.checkpoint`.
   std::uint64_t acknowledged_position_ = 0;
   /// See Heartbeat.

@@ -27,36 +27,38 @@ constexpr Duration default_startup_timeout = std::chrono::seconds(30);
 /// holds the states of all nodes of its machine. True if no further state can help: all are reported, all are on a
 /// shared file system, or all machines have a voter and one of them is a quorum by itself.
 template <class Predicate>
-bool has_intact_machines(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
-                         std::size_t damaged_count) {
+bool has_intact_machines(const AgentConfig& config, const VoterSet& voters, const ProbeResponses& responses,
+                         const Predicate& is_voter, std::size_t damaged_count) {
   struct Machine {
     std::size_t node_count = 0;
-    bool has_node_zero = false;
+    bool has_first_voter = false;
     bool is_current = false;
     auto operator<=>(const Machine&) const = default;
   };
   std::map<std::string_view, std::vector<NodeId>> nodes_by_host;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) nodes_by_host[config.nodes[node].host].push_back(node);
+  for (const NodeId node : voters.ids) nodes_by_host[config.get_node(node).host].push_back(node);
+  const NodeId first_voter = voters.ids.front();
   std::multiset<Machine, std::greater<>> present_machines;
   std::size_t reported_count = 0;
   bool has_quorum_machine = false;
   bool has_separate_disk = false;
   for (const auto& [host, nodes] : nodes_by_host) {
-    has_quorum_machine |= config.is_quorum(nodes.size(), nodes[0] == 0);
+    has_quorum_machine |= voters.is_majority(nodes.size(), nodes[0] == first_voter);
     Machine machine;
     bool is_complete = false;
     for (const NodeId node : nodes) {
       if (!responses.contains(node) || !is_voter(responses.at(node))) continue;
       const ProbeResponse& response = responses.at(node);
-      machine = {machine.node_count + 1, machine.has_node_zero || node == 0, machine.is_current || response.is_current};
+      machine = {machine.node_count + 1, machine.has_first_voter || node == first_voter,
+                 machine.is_current || response.is_current};
       is_complete |= response.state_scope == StateScope::machine;
       has_separate_disk |= response.state_scope != StateScope::run;
     }
-    if (is_complete) machine = {nodes.size(), nodes[0] == 0, machine.is_current};
+    if (is_complete) machine = {nodes.size(), nodes[0] == first_voter, machine.is_current};
     if (machine.node_count != 0) present_machines.insert(machine);
     reported_count += machine.node_count;
   }
-  if (reported_count == config.nodes.size() || !has_separate_disk ||
+  if (reported_count == voters.ids.size() || !has_separate_disk ||
       (has_quorum_machine && present_machines.size() == nodes_by_host.size()))
     return true;
   Machine intact;
@@ -65,31 +67,34 @@ bool has_intact_machines(const AgentConfig& config, const ProbeResponses& respon
       --damaged_count;
     } else {
       intact.node_count += machine.node_count;
-      intact.has_node_zero |= machine.has_node_zero;
+      intact.has_first_voter |= machine.has_first_voter;
     }
   }
-  return config.is_quorum(intact.node_count, intact.has_node_zero);
+  return voters.is_majority(intact.node_count, intact.has_first_voter);
 }
 
 /// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns
 /// whether the nodes that satisfy `is_voter` are still a quorum if the disks of `damaged_count` restarted nodes or
 /// machines are damaged.
 template <class Predicate>
-bool has_intact_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
-                       std::size_t damaged_count, bool may_continue_run = true) {
-  if (may_continue_run && !has_intact_machines(config, responses, is_voter, damaged_count)) return false;
-  std::size_t intact_count = 0;
-  bool has_node_zero = false;
-  for (const auto& [node, response] : responses) {  // Node 0 is first, so its loss is the case that counts.
-    if (!is_voter(response)) continue;
-    if (!response.is_current && damaged_count > 0) {
-      --damaged_count;
-    } else {
-      ++intact_count;
-      has_node_zero |= node == 0;
+bool has_intact_quorum(const AgentConfig& config, const Quorum& quorum, const ProbeResponses& responses,
+                       const Predicate& is_voter, std::size_t damaged_count, bool may_continue_run = true) {
+  return std::ranges::all_of(quorum.voter_sets, [&](const VoterSet& voters) {
+    if (may_continue_run && !has_intact_machines(config, voters, responses, is_voter, damaged_count)) return false;
+    std::size_t remaining_damaged_count = damaged_count;
+    std::size_t intact_count = 0;
+    bool has_first_voter = false;
+    for (const NodeId node : voters.ids) {  // The loss of the first voter is the case that counts.
+      if (!responses.contains(node) || !is_voter(responses.at(node))) continue;
+      if (!responses.at(node).is_current && remaining_damaged_count > 0) {
+        --remaining_damaged_count;
+      } else {
+        ++intact_count;
+        has_first_voter |= node == voters.ids.front();
+      }
     }
-  }
-  return config.is_quorum(intact_count, has_node_zero);
+    return voters.is_majority(intact_count, has_first_voter);
+  });
 }
 
 /// Returns a warning if a lost disk, or a node that the user has given up, may have held a newer record.
@@ -98,11 +103,13 @@ std::optional<std::string> find_rollback_warning(const AgentConfig& config, cons
   const auto has_state = std::bind_front(&RunChoice::has_member, &run);
   const std::uint32_t former_count = run.latest != nullptr ? run.latest->state.history.node_count : 0;
   std::vector<NodeId> unavailable_nodes;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+  for (const NodeId node : run.quorum.list_voters()) {
     const bool is_added = former_count != 0 && node >= former_count;
     if (!promises.contains(node) || !(has_state(promises.at(node)) || is_added)) unavailable_nodes.push_back(node);
   }
-  if (unavailable_nodes.empty() || has_intact_quorum(config, promises, has_state, 1)) return std::nullopt;
+  if (unavailable_nodes.empty() ||
+      ((!run.needs_all_nodes || run.has_all_nodes) && has_intact_quorum(config, run.quorum, promises, has_state, 1)))
+    return std::nullopt;
   const std::size_t listed_count = std::min(unavailable_nodes.size(), max_listed_nodes);
   return fmt::format(
       "warning: the state of node{} {}{} is unavailable, and too few nodes remain to rule out that a lost or "
@@ -122,7 +129,7 @@ bool is_silence_mutual(const ProbeResponses& promises, NodeId node) {
 std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const ProbeResponses& promises, NodeId suspect) {
   std::vector<NodeId> nodes;
   for (const auto& entry : promises) {
-    if (config.nodes[entry.first].host == config.nodes[suspect].host) nodes.push_back(entry.first);
+    if (config.get_node(entry.first).host == config.get_node(suspect).host) nodes.push_back(entry.first);
   }
   return nodes.size() == promises.size() ? std::vector{suspect} : nodes;
 }
@@ -187,11 +194,16 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
 void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std::uint64_t last_epoch,
                   EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
-  const auto is_excluded = [&](const auto& entry) { return std::ranges::count(excluded_nodes, entry.first) != 0; };
+  const auto is_excluded = [&](const auto& entry) {
+    return std::ranges::count(excluded_nodes, entry.first) != 0 ||
+           start.state.history.is_leaving({entry.first, entry.second.incarnation});
+  };
   if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
+  if (std::ranges::all_of(promises, is_excluded)) start.state.history.departures.clear();
   const std::size_t available_count = promises.size() - std::ranges::count_if(promises, is_excluded);
 
-  std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_active_count, available_count));
+  std::vector<std::optional<Member>> ranks(
+      std::min<std::size_t>(start.state.history.get_target_active_count(config), available_count));
   std::vector<Member> unassigned;
   for (const auto& entry : promises) {
     const Member member{entry.first, entry.second.incarnation};
@@ -248,6 +260,9 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
   history.superseding_epoch = state.history.superseding_epoch;
+  // The machines that have joined start again with the others.
+  if (!config.has_launcher && state.history.membership.host_list_hash == hash_host_list(config))
+    history.grown_active_count = state.history.grown_active_count;
   history.command_change_epoch = state.history.command_change_epoch;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
@@ -363,9 +378,10 @@ std::optional<std::string> find_new_resume_name(const AgentConfig& config, const
       promises, [](const auto& other) { return !other.second.is_current && !other.second.resume_name.empty(); });
   if (entry == promises.end() || !has_any(promises, &ProbeResponse::is_current)) return std::nullopt;
   const std::string& name = entry->second.resume_name;
-  const bool is_new = !has_any(promises, [&](const ProbeResponse& other) {
-    return other.is_current && other.resume_name == name;
-  }) && has_quorum(config, promises, [&](const ProbeResponse& other) { return other.resume_name == name; });
+  const bool is_new =
+      !has_any(promises, [&](const ProbeResponse& other) { return other.is_current && other.resume_name == name; }) &&
+      has_quorum(choose_run(config, promises).quorum, promises,
+                 [&](const ProbeResponse& other) { return other.resume_name == name; });
   return is_new ? std::optional(name) : std::nullopt;
 }
 
@@ -387,6 +403,7 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     }
     merge_summaries(quorum.summary, summary);
   }
+  quorum.summary.membership = run.membership;
   quorum.has_current_node = has_any(promises, &ProbeResponse::is_current);
   // An agent may also restart before its command has formed an epoch.
   quorum.is_restart = has_any(promises, [&](const ProbeResponse& promise) {
@@ -423,8 +440,8 @@ bool is_stored_checkpoint_lost(const AgentConfig& config, const EpochProposal& p
   const auto has_checkpoint = [&](const ProbeResponse& promise) {
     return run.has_member(promise) && promise.state.checkpoint;
   };
-  return proposal.stored_checkpoint && config.shared_directory.empty() && promises.size() == config.nodes.size() &&
-         has_quorum(config, promises, has_checkpoint) && run.latest->state.history.node_count <= promises.size() &&
+  return proposal.stored_checkpoint && config.shared_directory.empty() && run.has_all_nodes &&
+         has_quorum(run.quorum, promises, has_checkpoint) && run.latest->state.history.node_count <= promises.size() &&
          run.latest->state.last_epoch < proposal.stored_checkpoint->get_record().epoch;
 }
 
@@ -435,9 +452,9 @@ Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::ve
 }  // namespace
 
 bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time) {
-  if (responses.size() == config.nodes.size() || has_quorum(config, responses, &ProbeResponse::is_current)) return true;
-  if (!config.is_quorum(responses.size(), responses.contains(0))) return false;
   const RunChoice run = choose_run(config, responses);
+  if (run.has_all_nodes || has_quorum(run.quorum, responses, &ProbeResponse::is_current)) return true;
+  if (!has_quorum(run.quorum, responses)) return false;
   if (!run.conflict.empty()) return wait_time >= config.startup_timeout.value_or(default_startup_timeout);
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
   const bool is_first_start =
@@ -445,11 +462,16 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
                               has_any(responses, &ProbeResponse::is_resume));
   const auto tolerates_damage = [&](std::size_t damaged_count) {
     const auto is_voter = [&](const ProbeResponse& response) { return is_first_start || run.has_member(response); };
-    return has_intact_quorum(config, responses, is_voter, damaged_count, !is_first_start);
+    return has_intact_quorum(config, run.quorum, responses, is_voter, damaged_count, !is_first_start);
   };
-  if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
-  if (may_discard_live_run(config, responses)) return false;
-  if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
+  const std::set<NodeId> voters = run.quorum.list_voters();
+  const bool has_all_voters = std::ranges::all_of(voters, [&](NodeId node) { return responses.contains(node); });
+  if (config.startup_timeout) return wait_time >= *config.startup_timeout && (has_all_voters || tolerates_damage(0));
+  if (run.needs_all_nodes || may_discard_live_run(config, responses)) return false;
+  // A voter with an empty disk may have saved a later membership, in which removed nodes vote again.
+  const bool has_all_states =
+      has_all_voters && std::ranges::all_of(voters, [&](NodeId node) { return run.has_member(responses.at(node)); });
+  if (!is_first_start && wait_time >= config.failure_timeout && (has_all_states || tolerates_damage(2))) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
   return tolerates_damage(1) || (config.is_metadata_store_external && run.latest != nullptr &&
@@ -459,6 +481,7 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
 void record_member(const AgentConfig& config, NodeId node, std::uint64_t argument_hash,
                    const std::string& failure_domain, RunHistory& history) {
   if (!config.has_launcher && !history.shared_argument_hash) history.node_argument_hashes.emplace(node, argument_hash);
+  history.drained_nodes.erase(node);
   history.failure_domains.erase(node);
   if (!failure_domain.empty()) history.failure_domains[node] = failure_domain;
 }
@@ -471,11 +494,14 @@ StateSummary summarize_response(const ProbeResponse& response) {
           state.task_position,
           response.metadata_store,
           response.failure,
-          response.is_current ? LineHashes{} : state.failed_run_lines};
+          response.is_current ? LineHashes{} : state.failed_run_lines,
+          {},
+          state.history.membership};
 }
 
 void merge_summaries(StateSummary& total, const StateSummary& part) {
   keep_newer(total.checkpoint, part.checkpoint);
+  keep_newer(total.membership, part.membership);
   total.acknowledged_task_count = std::max(total.acknowledged_task_count, part.acknowledged_task_count);
   total.printed_line_count = std::max(total.printed_line_count, part.printed_line_count);
   if (part.last_lines.get_end_index() > total.last_lines.get_end_index()) total.last_lines = part.last_lines;
@@ -521,7 +547,10 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
     return create_failure_outcome(0, *message);
   if (!is_in_progress && !config.has_launcher && !quorum.is_command_continued)
     history.command_change_epoch = state.epoch;
-  history.node_count = config.nodes.size();
+  history.membership = quorum.summary.membership;
+  history.membership.epoch = state.epoch;
+  history.membership.host_list_hash = hash_host_list(config);
+  history.node_count = count_nodes(config, history.membership);
   history.failure_domains.insert(quorum.summary.failure_domains.begin(), quorum.summary.failure_domains.end());
   // Otherwise an absent node may hold an acknowledged record, and the files of this one may have been deleted.
   if (!state.checkpoint || (!quorum.rollback_warning && state.checkpoint->get_record().epoch >= history.first_epoch))

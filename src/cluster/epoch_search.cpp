@@ -56,10 +56,10 @@ bool has_recorded_end(const Node& node, NodeId peer) {
 }  // namespace
 
 EpochSearch::EpochSearch(Node& node) : node_(node) {
-  for (NodeId id = 0; id < config_.nodes.size(); ++id) expected_nodes_.insert(id);
+  expected_nodes_ = quorum_.list_voters();
   if (config_.id != 0) postpone_election(config_.failure_timeout);
   // In a tree of one level, node 0 is connected to all agents anyway.
-  if (config_.target_active_count <= tree_fan_out + 1) return;
+  if (config_.target_active_count <= tree_fan_out + 1 || config_.id >= config_.nodes.size()) return;
   SuccessionRequest request = plan_first_succession(config_);
   if (!can_promise(request, config_.id, create_response())) return;
   first_parent_ = find_parent(request.active_nodes, find_rank(request.active_nodes, config_.id));
@@ -111,7 +111,7 @@ ProbeResponse EpochSearch::create_response() const {
           node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended(),
           // The other nodes of this machine may have saved states since this agent has started.
           node_.is_current && node_.state_scope == StateScope::machine ? StateScope::node : node_.state_scope,
-          config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain};
+          config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain, node_.stored_membership};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -131,8 +131,7 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
 void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
   if (election_) election_->handle_lost_peer(peer);
   if (is_refused) refusing_nodes_.insert(peer);
-  if (!refusal_time_ && config_.is_quorum(refusing_nodes_.size(), refusing_nodes_.contains(0)))
-    refusal_time_ = node_.get_time();
+  if (!refusal_time_ && quorum_.is_reached_by(refusing_nodes_)) refusal_time_ = node_.get_time();
   if (!first_refusal_time_) first_refusal_time_ = refusal_time_;
   if (succession_) succession_->handle_lost_peer(peer);
   // The probes of an election show whether the run has ended during the pause.
@@ -153,13 +152,14 @@ void EpochSearch::send_join() {
   if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
     return;
   const Duration search_time = node_.get_time() - start_time_;
-  const Join join{node_.incarnation,       node_.state.promised_epoch,   node_.is_run_in_progress(),
-                  node_.state.command_end, config_.shared_argument_hash, config_.failure_domain};
+  const Join join{node_.incarnation,           node_.state.promised_epoch,   node_.is_run_in_progress(),
+                  node_.state.command_end,     config_.shared_argument_hash, config_.failure_domain,
+                  config_.get_node(config_.id)};
   if (first_parent_ && !join.is_in_progress && search_time < config_.failure_timeout * 3 / 4)
     return node_.peers.send(*first_parent_, join);
   std::set<NodeId> targets{coordinator_id_};
   // During a rolling restart, an adjacent node is the likeliest to be up.
-  const std::size_t node_count = config_.nodes.size();
+  const std::size_t node_count = config_.get_node_count();
   if (node_.state.last_epoch != 0 && !config_.is_resume && !join.is_in_progress) {
     for (const std::size_t distance : {std::size_t{1}, node_count - 1})
       targets.insert((config_.id + distance) % node_count);
@@ -171,6 +171,10 @@ void EpochSearch::send_join() {
 }
 
 void EpochSearch::handle_redirect(const Redirect& redirect) {
+  if (!redirect.run_id.empty() && (redirect.run_id != node_.state.history.run_id ||
+                                   (config_.is_overwrite && !node_.is_current && !node_.is_repeated_command)))
+    return;
+  node_.learn_addresses(redirect.added_nodes);
   if (redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
   if (succession_ && !succession_->is_root()) return;
   const bool is_new = election_ || succession_ || first_parent_ || coordinator_id_ != redirect.coordinator;

@@ -60,6 +60,7 @@ class EpochSearch {
 
   Node& node_;
   const AgentConfig& config_ = node_.config;
+  const Quorum quorum_ = node_.get_quorum();
   const Duration start_time_ = node_.get_time();
   std::optional<Failure> failure_;
   SilentTickCounts former_neighbours_;

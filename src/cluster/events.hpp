@@ -42,6 +42,12 @@ struct RunStatus {
   std::vector<NodeId> spares;
   std::vector<NodeId> metadata_store_nodes;           ///< The hosts of etcd's voting members.
   std::optional<SurvivableLosses> survivable_losses;  ///< Empty until a checkpoint has been saved on the present nodes.
+  std::vector<Address> added_nodes{};                 ///< See Membership.
+  std::vector<NodeId> non_voters{};                   ///< The same.
+  std::vector<NodeId> removed_nodes{};                ///< The run needs neither their votes nor their copies.
+  std::vector<NodeId> leaving_nodes{};
+  std::vector<NodeId> drained_nodes{};
+  bool is_membership_settled = false;  ///< The membership is committed, and all members that stay have a vote.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "checkpoint/replica_placement.hpp"
 
@@ -17,8 +18,22 @@ std::string get_domain(const FailureDomains& domains, NodeId node) {
   return entry != domains.end() ? entry->second : default_domain;
 }
 
-/// The sum of these over some nodes exceeds the number of all nodes if they are a quorum.
-std::size_t get_quorum_weight(const StoragePeer& node) { return node.id == 0 ? 3 : 2; }
+/// With three domains for each file, the nodes outside the two largest hold a third of all copies. So they must be at
+/// least a twelfth of the nodes, which gives each at most four times the usual load.
+std::uint32_t count_required_domains(const FailureDomains& domains) {
+  std::map<std::string_view, std::size_t> node_counts;
+  for (const auto& [node, domain] : domains) ++node_counts[domain];
+  std::multiset<std::size_t, std::greater<>> sizes{0, 0};
+  for (const auto& entry : node_counts) sizes.insert(entry.second);
+  const std::size_t other_count = domains.size() - *sizes.begin() - *std::next(sizes.begin());
+  return 12 * other_count >= domains.size() ? storage::replication_factor : 2;
+}
+
+/// The sum of these over some nodes exceeds the number of `voters` if they are a majority.
+std::size_t get_quorum_weight(const VoterSet& voters, const StoragePeer& node) {
+  if (!std::ranges::binary_search(voters.ids, node.id)) return 0;
+  return node.id == voters.ids.front() ? 3 : 2;
+}
 
 /// The highest sum of `count` adjacent `weights`, also across their end.
 std::size_t find_max_adjacent_weight(const std::vector<std::size_t>& weights, std::size_t count) {
@@ -43,7 +58,11 @@ std::string parse_leaf_switch(std::string_view address, std::string_view pattern
 
 void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers) {
   if (std::ranges::all_of(domains, [&](const auto& entry) { return entry.second == domains.begin()->second; })) return;
-  for (StoragePeer& peer : peers) peer.domain = get_domain(domains, peer.id);
+  const std::uint32_t required_count = count_required_domains(domains);
+  for (StoragePeer& peer : peers) {
+    peer.domain = get_domain(domains, peer.id);
+    peer.required_domain_count = required_count;
+  }
 }
 
 void order_by_domain_load(const FailureDomains& domains, const std::vector<Member>& active_nodes,
@@ -59,17 +78,18 @@ void order_by_domain_load(const FailureDomains& domains, const std::vector<Membe
   std::ranges::sort(candidates, {}, [&](const Member& candidate) { return keys.at(candidate.node); });
 }
 
-SurvivableLosses find_survivable_losses(const AgentConfig& config, std::span<const StoragePeer> live_nodes) {
+SurvivableLosses find_survivable_losses(const AgentConfig& config, const VoterSet& voters,
+                                        std::span<const StoragePeer> live_nodes) {
   std::vector<std::size_t> machine_weights(live_nodes.front().machine_count);
   std::map<std::string, std::size_t> domain_weights;
   std::size_t total_weight = 0;
   for (const StoragePeer& node : live_nodes) {
-    machine_weights.at(node.machine_index) += get_quorum_weight(node);
-    domain_weights[node.domain] += get_quorum_weight(node);
-    total_weight += get_quorum_weight(node);
+    machine_weights.at(node.machine_index) += get_quorum_weight(voters, node);
+    domain_weights[node.domain] += get_quorum_weight(voters, node);
+    total_weight += get_quorum_weight(voters, node);
   }
   const auto has_quorum_without = [&](std::size_t weight) {
-    return config.is_quorum((total_weight - weight) / 2, (total_weight - weight) % 2 != 0);
+    return voters.is_majority((total_weight - weight) / 2, (total_weight - weight) % 2 != 0);
   };
   // The nodes that are a quorum after a loss were not within it, so the placement has left a copy on one of them.
   SurvivableLosses losses;

@@ -13,7 +13,8 @@ namespace reprise::cluster {
 /// string.
 std::string parse_leaf_switch(std::string_view address, std::string_view pattern);
 
-/// Sets the `domain` of `peers`, if `domains` has several names. The nodes without a label then count as one domain.
+/// Sets the `domain` and `required_domain_count` of `peers`, if `domains` has several names. The nodes without a label
+/// then count as one domain.
 void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers);
 
 /// Orders `candidates` for vacant ranks, so that each is in the domain with the fewest active nodes at its turn. Those
@@ -22,6 +23,7 @@ void order_by_domain_load(const FailureDomains& domains, const std::vector<Membe
                           std::vector<Member>& candidates, std::optional<NodeId> lost_node = std::nullopt);
 
 /// The losses that leave a quorum of `live_nodes`, and a copy of each file that has been placed on them.
-SurvivableLosses find_survivable_losses(const AgentConfig& config, std::span<const StoragePeer> live_nodes);
+SurvivableLosses find_survivable_losses(const AgentConfig& config, const VoterSet& voters,
+                                        std::span<const StoragePeer> live_nodes);
 
 }  // namespace reprise::cluster

@@ -134,6 +134,10 @@ class Host {
   virtual std::string take_file_notes() { return ""; }
   /// Adds a result of the coordinator's take_file_notes().
   virtual void merge_file_notes(std::string_view /*notes*/) {}
+  /// What the user has requested on this node since the last call.
+  virtual std::optional<MembershipRequest> take_membership_request() { return std::nullopt; }
+  /// The AgentConfig::added_nodes for the members and clients of the metadata store that start from now on.
+  virtual void set_added_nodes(const std::vector<Address>& /*added_nodes*/) {}
 };
 
 }  // namespace reprise::cluster

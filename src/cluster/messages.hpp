@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "checkpoint/run_identity.hpp"
+#include "cluster/membership.hpp"
 #include "cluster/printed_lines.hpp"
 #include "supervision/agent_link.hpp"
 
@@ -40,6 +41,7 @@ struct Checkpoint {
   std::map<std::uint64_t, OutputPosition> retained_outputs{};  ///< By stream position. Written up to version 0.4.0.
   Lineage lineage{};
   std::vector<OutputPosition> outputs_by_index{};  ///< One for each element of CommitRecord::retained.
+  std::optional<Membership> membership{};          ///< Set only in the site's etcd. A disk has RunHistory::membership.
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
 };
@@ -68,6 +70,22 @@ struct RunReport {
 
 /// The labels of the nodes that have one.
 using FailureDomains = std::map<NodeId, std::string>;
+
+struct Member {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;  ///< Random for each start of an agent.
+  bool operator==(const Member&) const = default;
+};
+
+/// An agent that is to leave the run: first its rank, then its copies, and then its vote.
+struct Departure {
+  std::uint64_t incarnation = 0;
+  bool is_drain = false;     ///< The user has requested it. Otherwise the agent has received SIGTERM.
+  Duration run_time{0};      ///< When it began.
+  bool is_released = false;  ///< The agent may exit.
+  bool is_replaced = false;  ///< Another machine has joined since.
+  bool operator==(const Departure&) const = default;
+};
 
 /// What one epoch passes on to the next, besides the checkpoint.
 struct RunHistory : RunIdentity {
@@ -120,7 +138,20 @@ struct RunHistory : RunIdentity {
   /// Without a `shared_argument_hash`: that of each `reprise node` agent that has taken part since `first_epoch`.
   std::map<NodeId, std::uint64_t> node_argument_hashes{};
   FailureDomains failure_domains{};
+  Membership membership{};
+  std::map<NodeId, Departure> departures{};
+  std::set<NodeId> drained_nodes{};  ///< Those whose last agent has been released. Only the status shows them.
+  std::optional<std::uint32_t> requested_active_count{};  ///< By `reprise resize`.
+  std::uint32_t grown_active_count = 0;  ///< The most members at the join of a machine, without the command's spares.
 
+  [[nodiscard]] std::uint32_t get_target_active_count(const AgentConfig& config) const {
+    if (config.options.is_sequential) return 1;
+    return requested_active_count.value_or(std::max(config.target_active_count, grown_active_count));
+  }
+  [[nodiscard]] bool is_leaving(const Member& member) const {
+    const auto entry = departures.find(member.node);
+    return entry != departures.end() && entry->second.incarnation == member.incarnation;
+  }
   [[nodiscard]] bool has_other_arguments(NodeId node, std::uint64_t hash) const {
     const auto entry = node_argument_hashes.find(node);
     return (entry != node_argument_hashes.end() ? entry->second : shared_argument_hash.value_or(hash)) != hash;
@@ -142,6 +173,7 @@ struct CommandEnd {
 struct EndNotice {
   CommandEnd end;
   std::vector<NodeId> nodes;
+  std::vector<Address> added_nodes{};  ///< See AgentConfig.
 };
 
 /// An agent's durable state.
@@ -186,12 +218,6 @@ struct MetadataStoreConfig {
 inline bool is_newer_metadata_store(const MetadataStoreConfig& metadata_store, const MetadataStoreConfig& other) {
   return std::pair(metadata_store.epoch, metadata_store.version) > std::pair(other.epoch, other.version);
 }
-
-struct Member {
-  NodeId node = 0;
-  std::uint64_t incarnation = 0;  ///< Random for each start of an agent.
-  bool operator==(const Member&) const = default;
-};
 
 /// Ends an epoch. It is forwarded along the tree.
 struct Failure {
@@ -250,6 +276,13 @@ struct Join {
   CommandEnd command_end{};
   std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
   std::string failure_domain{};            ///< The same.
+  std::optional<Address> address{};        ///< That of the sender's id, according to the sender.
+};
+/// Answers the Join of a node whose id belongs to another address, or to none.
+struct JoinRefusal {
+  std::string run_id;
+  std::uint64_t epoch = 0;
+  std::string message;
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
 struct RunInProgress {
@@ -257,6 +290,8 @@ struct RunInProgress {
 };
 struct Redirect {
   NodeId coordinator = 0;
+  std::vector<Address> added_nodes{};  ///< See Membership.
+  std::string run_id{};                ///< Set if it answers no message. It then applies only to a state of that run.
 };
 /// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
 struct Probe {
@@ -269,6 +304,11 @@ enum class StateScope : std::uint8_t {
   node,
   machine,  ///< It has merged those of all nodes of its machine.
   run       ///< They are on a file system that the machines share, so no machine's disk holds any.
+};
+/// What the site's etcd holds for a run.
+struct StoredMembership {
+  std::string run_id;
+  Membership membership;
 };
 /// The answer to a Probe.
 struct ProbeResponse {
@@ -292,6 +332,7 @@ struct ProbeResponse {
   std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
   std::uint64_t coordinator_epoch = 0;     ///< See find_coordinator_epoch().
   std::string failure_domain{};            ///< See AgentConfig.
+  StoredMembership stored_membership{};    ///< See Node.
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -328,6 +369,7 @@ struct StateSummary {
   std::optional<Failure> failure;  ///< The most specific account.
   LineHashes last_lines{};
   FailureDomains failure_domains{};  ///< Filled only for the first epoch of a Succession.
+  Membership membership{};
 };
 struct SubtreePromise {
   std::uint64_t epoch = 0;
@@ -356,8 +398,9 @@ struct EpochState {
   std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
   bool is_restored =
       false;  ///< The programs have loaded `checkpoint` before its acknowledgement. See Node::fallback_state.
-  bool are_copies_leaving = false;     ///< The nodes that have received SIGTERM may hold all copies of a pack.
-  std::string missing_copy_message{};  ///< Set while a node waits for a file of which no copy is reachable.
+  bool are_copies_leaving = false;       ///< The nodes that have received SIGTERM may hold all copies of a pack.
+  std::string missing_copy_message{};    ///< Set while a node waits for a file of which no copy is reachable.
+  bool is_membership_committed = false;  ///< A quorum has saved `history.membership` in this epoch.
 
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};
@@ -401,13 +444,14 @@ struct SubtreeProgress {
   bool needs_abort = false;  ///< See ProgramMonitor::needs_abort().
   bool is_all_standing_by = false;
   StandbyState standby_state = StandbyState::starting;  ///< Of a spare.
-  std::uint32_t terminating_count = 0;                  ///< Agents that have received SIGTERM.
+  std::vector<NodeId> terminating_nodes;                ///< Their agents have received SIGTERM.
   std::vector<std::string> failed_metadata_store_members;
   std::string storage_status;
   std::string storage_progress;
   /// Of a spare: whether it finds the coordinator's state in the shared directory. Empty until it has looked.
   std::optional<bool> is_shared_state_visible;
-  Sharing sharing = Sharing::unknown;  ///< The highest of any program.
+  Sharing sharing = Sharing::unknown;        ///< The highest of any program.
+  std::uint64_t saved_membership_count = 0;  ///< All nodes have fsynced the Membership whose version is one less.
   bool operator==(const SubtreeProgress&) const = default;
 };
 /// Sent up the tree as the heartbeat of a child.
@@ -434,6 +478,21 @@ struct FileNotes {
   std::string notes;
 };
 
+// Changes of the membership
+
+/// Any member forwards it to the coordinator. The sender repeats it until the status shows the result.
+struct MembershipRequest {
+  std::vector<NodeId> drained_nodes{};
+  std::optional<std::uint32_t> active_count{};
+  std::vector<Address> added_nodes{};  ///< They get their ids in this order.
+};
+/// A member's answer to the MembershipRequest of a `joining_node`, with the AgentConfig members of the same names.
+struct HostList {
+  std::vector<Address> nodes;
+  std::uint32_t target_active_count = 0;
+  std::vector<Address> added_nodes;  ///< Empty while the membership is not committed.
+};
+
 // After an Outcome
 
 struct OutcomeAck {
@@ -446,8 +505,9 @@ struct OutcomeRelease {
   bool is_unconfirmed = false;  ///< The nodes that have not acknowledged the outcome are a quorum.
 };
 
-using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
-                             SubtreePromise, OutcomeRelease, FileNotes, CommandEnd>;
+using Message =
+    std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
+                 SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest, SubtreePromise,
+                 OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest, HostList>;
 
 }  // namespace reprise::cluster

@@ -136,6 +136,7 @@ void MetadataStoreDriver::classify_outage(Result& result) const {
 }
 
 bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
+  if (std::exchange(config_.added_nodes, goal.added_nodes) != goal.added_nodes) metadata_store_.reset();
   const bool is_managing = !goal.hosts.empty() && !config_.is_metadata_store_external;
   const bool is_timed_out = platform_.get_clock().get_time() - success_time_ > outage_timeout_;
   if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {

@@ -20,6 +20,7 @@ class MetadataStoreDriver {
     std::vector<Member> hosts;
     std::vector<std::string> failed_members;
     FailureDomains failure_domains{};
+    std::vector<Address> added_nodes{};  ///< See AgentConfig.
     bool operator==(const Goal&) const = default;
   };
   struct Result {
@@ -53,7 +54,7 @@ class MetadataStoreDriver {
   void connect(const Goal& goal, const MetadataStoreConfig& metadata_store);
 
   Platform& platform_;
-  const AgentConfig& config_;
+  AgentConfig config_;  ///< A copy, whose `added_nodes` the background thread takes from the goal.
   Host& host_;
   std::function<void()> wake_;
 

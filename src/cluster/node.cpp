@@ -22,9 +22,9 @@ Path get_pack_directory(const AgentConfig& config) {
 
 }  // namespace
 
-Node::Node(Platform& platform, const AgentConfig& config, Host& host)
-    : platform(platform),
-      config(config),
+Node::Node(Platform& platform, const AgentConfig& initial_config, Host& host)
+    : own_config_(initial_config),
+      platform(platform),
       host(host),
       credentials(create_credentials(config)),
       incarnation(generate_random_number()),
@@ -38,6 +38,7 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
   if (config.is_resume && !config.is_restart && config.shared_directory.empty())
     fallback_state = load_own_state(platform.get_disk(), config);
   state.promised_epoch = std::max(state.promised_epoch, config.journal_epoch);
+  if (!has_other_host_list(config, state.history.membership)) learn_addresses(state.history.membership.added_nodes);
   start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -58,7 +59,25 @@ void Node::start_storage_server() {
       platform, platform.get_network().listen(config.get_listen_address(Service::storage)), std::move(options));
 }
 
+void Node::learn_addresses(const std::vector<Address>& added_nodes) {
+  std::vector<Address> addresses = config.added_nodes;
+  // An older membership lacks the last nodes, and one that was never committed may have others.
+  addresses.resize(std::max(addresses.size(), added_nodes.size()));
+  std::ranges::copy(added_nodes, addresses.begin());
+  if (config.id >= config.nodes.size()) addresses[config.id - config.nodes.size()] = config.get_node(config.id);
+  if (addresses == config.added_nodes) return;
+  own_config_.added_nodes = std::move(addresses);
+  storage_peers_ = config.list_storage_peers();
+  host.set_added_nodes(config.added_nodes);
+}
+
+Quorum Node::get_quorum() const {
+  const Membership& membership = state.history.membership;
+  return create_quorum(config, has_other_host_list(config, membership) ? Membership{} : membership);
+}
+
 void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
+  learn_addresses(epoch.history.membership.added_nodes);
   if (!epoch.history.commands.empty()) command_id = epoch.history.commands.back().id;
   Disk& disk = platform.get_disk();
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
@@ -95,13 +114,15 @@ std::uint64_t Node::generate_random_number() const {
 }
 
 std::string Node::describe(NodeId node) const {
-  return config.is_local ? fmt::format("node {}", node) : fmt::format("node {} ({})", node, config.nodes[node].host);
+  if (config.is_local || node >= config.get_node_count()) return fmt::format("node {}", node);
+  return fmt::format("node {} ({})", node, config.get_node(node).host);
 }
 
 std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& members, const RunHistory& history) const {
   std::vector<StoragePeer> member_peers;
   member_peers.reserve(members.size());
-  for (const Member& member : members) member_peers.push_back(storage_peers_.at(member.node));
+  for (const Member& member : members)
+    member_peers.emplace_back(storage_peers_.at(member.node)).is_leaving = history.is_leaving(member);
   set_failure_domains(history.failure_domains, member_peers);
   return member_peers;
 }

@@ -15,6 +15,8 @@ namespace reprise::cluster {
 
 /// The parts of an agent that outlive elections and epochs.
 class Node {
+  AgentConfig own_config_;  ///< It precedes the members that refer to it.
+
  public:
   Node(Platform& platform, const AgentConfig& config, Host& host);
   ~Node();
@@ -34,6 +36,10 @@ class Node {
   [[nodiscard]] std::string describe(NodeId node) const;
   [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members,
                                                             const RunHistory& history) const;
+  /// Adopts the Membership::added_nodes of the host list of `config`.
+  void learn_addresses(const std::vector<Address>& added_nodes);
+  /// That of the membership in `state`, or of the host list if that does not apply.
+  [[nodiscard]] Quorum get_quorum() const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);
@@ -53,7 +59,7 @@ class Node {
   [[nodiscard]] std::optional<std::string> get_failed_metadata_store_member() const;
 
   Platform& platform;
-  const AgentConfig& config;
+  const AgentConfig& config = own_config_;
   Host& host;
   const Credentials credentials;
   const std::uint64_t incarnation;
@@ -76,6 +82,8 @@ class Node {
   bool is_metadata_store_out_of_space = false;
   /// This node's neighbours when it was last an active node, until they answer. A cut may have cost it that role.
   std::set<NodeId> former_neighbours;
+  /// Set once the site's etcd has had a newer membership than the disks that this agent could reach as a candidate.
+  StoredMembership stored_membership;
   Peers peers;
   StateFile state_file;
   MetadataStoreDriver metadata_store_driver;
@@ -94,7 +102,7 @@ class Node {
  private:
   void start_storage_server();
 
-  const std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
+  std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.
   std::string adopted_run_id_;
   std::optional<Duration> run_time_origin_;

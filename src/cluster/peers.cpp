@@ -12,7 +12,8 @@ namespace reprise::cluster {
 Credentials create_credentials(const AgentConfig& config) {
   std::string layout = std::to_string(config.target_active_count);
   for (const Address& address : config.nodes) layout += ' ' + format_address(address);
-  return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id};
+  return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id,
+          true};
 }
 
 Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
@@ -35,6 +36,7 @@ void Peers::send(const std::vector<NodeId>& peers, const Message& message) {
 }
 
 void Peers::send_frame(NodeId peer, const std::string& frame) {
+  if (peer >= config_.get_node_count() && !links_.contains(peer)) return;
   Link& link = links_[peer];
   if (link.connection == 0) {
     link.connection = endpoint_.connect(config_.get_address(peer, Service::agent), peer);
@@ -43,6 +45,8 @@ void Peers::send_frame(NodeId peer, const std::string& frame) {
   if (!link.unanswered_tick_count) link.unanswered_tick_count = 0;
   endpoint_.send(link.connection, frame);
 }
+
+void Peers::send_reply(ConnectionId connection, const Message& message) { endpoint_.send(connection, encode(message)); }
 
 std::optional<Peers::Delivery> Peers::receive(Duration timeout) {
   if (!own_messages_.empty()) {
@@ -61,7 +65,9 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
   // From notify_silent_nodes(), whose connections must not replace those of an agent on its node.
   if (peer == any_node && event.kind == ConnectionEvent::Kind::frame)
     return Delivery{config_.id, decode<Message>(event.data)};
-  if (peer >= config_.nodes.size() || event.kind == ConnectionEvent::Kind::drained) return std::nullopt;
+  if (peer == joining_node && event.kind == ConnectionEvent::Kind::frame)
+    return Delivery{peer, decode<Message>(event.data), false, event.connection};
+  if (peer >= joining_node || event.kind == ConnectionEvent::Kind::drained) return std::nullopt;
   const auto link = links_.find(peer);
   const bool is_link = link != links_.end() && link->second.connection == event.connection;
 

@@ -20,13 +20,16 @@ class Peers {
     NodeId peer = 0;
     std::optional<Message> message;  ///< Empty if the connection to `peer` is lost.
     bool is_refused = false;         ///< The connection has failed because no agent listens on the machine of `peer`.
+    ConnectionId connection = 0;     ///< Set if `peer` is a `joining_node`.
   };
 
   Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials);
 
-  /// `peer` may be this agent.
+  /// `peer` may be this agent. A message is lost if `peer` has neither a known address nor a connection to this agent.
   void send(NodeId peer, const Message& message);
   void send(const std::vector<NodeId>& peers, const Message& message);
+  /// Answers the Delivery of a `joining_node`.
+  void send_reply(ConnectionId connection, const Message& message);
   std::optional<Delivery> receive(Duration timeout);
   /// Thread-safe.
   void wake() { endpoint_.wake(); }

@@ -25,7 +25,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.storage_peers = node.list_storage_peers(rank ? active_nodes : std::vector{Member{agent.id}}, state.history);
   for (const StoragePeer& peer : config.storage_peers)
     config.addresses.push_back(agent.get_address(peer.id, Service::transport));
-  config.agent_count = agent.nodes.size();
+  config.agent_count = count_nodes(agent, state.history.membership);
   config.is_sharing_verified = state.history.sharing == Sharing::verified;
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();

@@ -1,5 +1,7 @@
 #include "cluster/run_choice.hpp"
 
+#include <utility>
+
 namespace reprise::cluster {
 namespace {
 
@@ -12,7 +14,8 @@ StateIdentity get_identity(const ProbeResponses::value_type& entry) {
 }
 
 bool should_overwrite(const AgentConfig& config, const ProbeResponses& responses) {
-  if (has_any(responses, &ProbeResponse::is_current) || !has_quorum(config, responses, &ProbeResponse::is_overwrite))
+  if (has_any(responses, &ProbeResponse::is_current) ||
+      !has_quorum(create_quorum(config, {}), responses, &ProbeResponse::is_overwrite))
     return false;
   if (!config.has_launcher) return !has_any(responses, &ProbeResponse::is_restart);
   // A launcher restarts an agent whether or not its command has formed an epoch.
@@ -23,7 +26,12 @@ bool should_overwrite(const AgentConfig& config, const ProbeResponses& responses
 
 /// Agents that have been in an epoch cannot have an old disk, so a quorum of them decides alone.
 std::vector<StateIdentity> list_deciding_states(const AgentConfig& config, const ProbeResponses& responses) {
-  const bool has_current_quorum = has_quorum(config, responses, &ProbeResponse::is_current);
+  Membership membership;
+  for (const auto& [node, response] : responses) {
+    if (response.is_current) keep_newer(membership, response.state.history.membership);
+  }
+  if (has_other_host_list(config, membership)) membership = {};
+  const bool has_current_quorum = has_quorum(create_quorum(config, membership), responses, &ProbeResponse::is_current);
   std::vector<StateIdentity> states;
   for (const auto& entry : responses) {
     if (entry.second.is_current || !has_current_quorum) states.push_back(get_identity(entry));
@@ -33,9 +41,7 @@ std::vector<StateIdentity> list_deciding_states(const AgentConfig& config, const
   return states;
 }
 
-}  // namespace
-
-RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses) {
+RunChoice choose_members(const AgentConfig& config, const ProbeResponses& responses) {
   RunChoice choice;
   choice.is_overwrite = should_overwrite(config, responses);
   if (choice.is_overwrite) return choice;
@@ -54,6 +60,35 @@ RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses)
   return choice;
 }
 
+void choose_membership(const AgentConfig& config, const ProbeResponses& responses, RunChoice& run) {
+  const bool has_current_node = has_any(responses, &ProbeResponse::is_current);
+  const std::uint64_t host_list_hash = hash_host_list(config);
+  const auto add_membership = [&](const Membership& membership) {
+    if (!has_current_node || membership.host_list_hash == host_list_hash) keep_newer(run.membership, membership);
+  };
+  for (const auto& [node, response] : responses) {
+    if (run.has_member(response)) add_membership(response.state.history.membership);
+    if (response.stored_membership.run_id == run.get_run_id()) add_membership(response.stored_membership.membership);
+  }
+  // The first nodes of a new run may be a quorum of the one that it overwrites.
+  const bool is_overwrite_pending = !has_current_node && has_any(responses, &ProbeResponse::is_overwrite) &&
+                                    !has_any(responses, &ProbeResponse::is_restart);
+  run.needs_all_nodes =
+      has_other_host_list(config, run.membership) || (is_overwrite_pending && run.membership.version != 0);
+  if (run.needs_all_nodes) run.membership = {};
+  run.quorum = create_quorum(config, run.membership);
+  const std::size_t node_count = count_nodes(config, run.membership);
+  run.has_all_nodes = std::cmp_equal(std::distance(responses.begin(), responses.lower_bound(node_count)), node_count);
+}
+
+}  // namespace
+
+RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses) {
+  RunChoice run = choose_members(config, responses);
+  choose_membership(config, responses, run);
+  return run;
+}
+
 bool may_discard_live_run(const AgentConfig& config, const ProbeResponses& responses) {
   const auto has_equal_name = [&](const ProbeResponse& response) {
     return response.state.history.resume_name == config.resume_name;
@@ -61,8 +96,9 @@ bool may_discard_live_run(const AgentConfig& config, const ProbeResponses& respo
   const bool is_rewind = !config.resume_name.empty() && has_any(responses, has_equal_name) &&
                          !has_any(responses, &ProbeResponse::is_current) &&
                          !has_any(responses, &ProbeResponse::is_restart);
-  return (is_rewind || should_overwrite(config, responses)) && responses.size() < config.nodes.size() &&
-         !has_quorum(config, responses, [](const ProbeResponse& response) { return !response.may_have_survivors; });
+  const RunChoice run = choose_run(config, responses);
+  return (is_rewind || run.is_overwrite) && !run.has_all_nodes &&
+         !has_quorum(run.quorum, responses, [](const ProbeResponse& response) { return !response.may_have_survivors; });
 }
 
 std::vector<std::string> list_overwritten_runs(const AgentConfig& config, const ProbeResponses& responses) {

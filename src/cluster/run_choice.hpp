@@ -17,10 +17,12 @@ bool has_any(const ProbeResponses& responses, const Predicate& predicate) {
 }
 
 template <class Predicate>
-bool has_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& predicate) {
-  const auto count =
-      std::ranges::count_if(responses, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
-  return config.is_quorum(count, responses.contains(0) && std::invoke(predicate, responses.at(0)));
+bool has_quorum(const Quorum& quorum, const ProbeResponses& responses, const Predicate& predicate) {
+  return quorum.is_reached(
+      [&](NodeId node) { return responses.contains(node) && std::invoke(predicate, responses.at(node)); });
+}
+inline bool has_quorum(const Quorum& quorum, const ProbeResponses& responses) {
+  return quorum.is_reached([&](NodeId node) { return responses.contains(node); });
 }
 
 /// Refers to the elements of a ProbeResponses.
@@ -30,6 +32,11 @@ struct RunChoice {
   const ProbeResponse* latest = nullptr;  ///< The member that knows most about the last epoch. Null for a new run.
   bool is_overwrite = false;  ///< A quorum has started with --overwrite, and the run on its disks has ended.
   std::string conflict;       ///< See RunSelection.
+  Membership membership;      ///< The newest one of the run.
+  Quorum quorum;              ///< Of `membership`.
+  /// The run's membership has changed under another host list, so any of the nodes may have been among its last voters.
+  bool needs_all_nodes = false;
+  bool has_all_nodes = false;  ///< Those of `membership`, with the removed ones.
 
   [[nodiscard]] bool has_member(const ProbeResponse& response) const { return members.contains(&response); }
   [[nodiscard]] std::string get_run_id() const { return latest != nullptr ? latest->state.history.run_id : ""; }

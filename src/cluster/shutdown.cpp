@@ -13,7 +13,7 @@ Shutdown::Shutdown(Node& node, Outcome outcome, const Route& route)
   std::vector<NodeId> peers = route.children;
   if (route.parent) peers.push_back(*route.parent);
   std::erase(peers, source_);
-  for (NodeId peer = 0; !source_ && peer < node.config.nodes.size(); ++peer) {
+  for (NodeId peer = 0; !source_ && peer < node.config.get_node_count(); ++peer) {
     if (peer != node.config.id && !pending_outcome_acks_.contains(peer)) peers.push_back(peer);
   }
   send_outcome(peers);
@@ -81,9 +81,7 @@ bool Shutdown::process_events() {
     is_released_ = true;
   if (!is_released_) return false;
   const std::set<NodeId>& informed_nodes = acknowledgement_.nodes;
-  if (!source_)
-    is_unconfirmed_ =
-        node_.config.is_quorum(node_.config.nodes.size() - informed_nodes.size(), !informed_nodes.contains(0));
+  if (!source_) is_unconfirmed_ = !node_.get_quorum().is_reached_by(informed_nodes);
   node_.peers.send({recipients_.begin(), recipients_.end()}, OutcomeRelease{outcome_.epoch, is_unconfirmed_});
   return true;
 }
@@ -92,8 +90,8 @@ bool Shutdown::process_events() {
 std::optional<EndNotice> Shutdown::create_end_notice() const {
   if (source_ || is_unconfirmed_ || node_.config.has_launcher || !node_.is_current || outcome_.run_id.empty())
     return std::nullopt;
-  EndNotice notice{node_.state.command_end, {}};
-  for (NodeId node = 0; node < node_.config.nodes.size(); ++node) {
+  EndNotice notice{node_.state.command_end, {}, node_.config.added_nodes};
+  for (NodeId node = 0; node < node_.config.get_node_count(); ++node) {
     if (!acknowledgement_.nodes.contains(node) && !refusing_nodes_.contains(node)) notice.nodes.push_back(node);
   }
   return notice.nodes.empty() ? std::nullopt : std::optional(std::move(notice));

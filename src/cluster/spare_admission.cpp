@@ -38,7 +38,15 @@ bool SpareAdmission::is_deferred(NodeId peer, const Join& join) const {
 void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   const EpochState& state = member_.get_state();
   const auto active_node = std::ranges::find(member_.get_active_nodes(), peer, &Member::node);
-  if (join.promised_epoch > state.epoch) {
+  const bool has_id = peer < count_nodes(node_.config, state.history.membership);
+  if (!has_id || (join.address && join.address != node_.config.get_node(peer))) {
+    // A launcher starts a further agent without waiting for the membership.
+    if (!node_.config.has_launcher) {
+      node_.peers.send(peer, JoinRefusal{state.history.run_id, state.epoch,
+                                         fmt::format("the run has no node {} at {}; start this node again with --join",
+                                                     peer, format_address(join.address.value_or(Address{})))});
+    }
+  } else if (join.promised_epoch > state.epoch) {
     member_.fail(Failure::Kind::rejoin, peer,
                  fmt::format("{} has promised epoch {}", node_.describe(peer), join.promised_epoch));
   } else if (active_node != member_.get_active_nodes().end()) {

@@ -51,6 +51,7 @@ void merge_extra_state(NodeState& state, NodeState other) {
   if (!is_other_run && other.last_epoch < state.history.superseding_epoch) checkpoint.reset();
   if (!is_other_run && state.last_epoch >= other.history.superseding_epoch) keep_newer(checkpoint, state.checkpoint);
   state.promised_epoch = std::max(state.promised_epoch, other.promised_epoch);
+  if (!is_other_run) keep_newer(state.history.membership, other.history.membership);
   if (is_other_run || other.last_epoch > state.last_epoch) adopt_state(state, std::move(other));
   state.checkpoint = std::move(checkpoint);
 }
@@ -61,6 +62,7 @@ void merge_shared_state(NodeState& state, NodeState shared) {
       state.history.run_id == shared.history.run_id) {
     state.promised_epoch = std::max(state.promised_epoch, shared.promised_epoch);
     state.checkpoint = std::move(shared.checkpoint);
+    keep_newer(state.history.membership, shared.history.membership);
   } else {
     adopt_state(state, std::move(shared));
   }
@@ -149,10 +151,10 @@ StateScope find_state_scope(Disk& disk, const AgentConfig& config, const NodeSta
   std::vector<std::string> remote_names;
   bool has_all_directories = true;
   bool has_merged_machine = true;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+  for (NodeId node = 0; node < config.get_node_count(); ++node) {
     const std::string name = fmt::format("node-{}", node);
     has_all_directories &= names.contains(name);
-    if (config.nodes[node].host == config.nodes[config.id].host) {
+    if (config.get_node(node).host == config.get_node(config.id).host) {
       has_merged_machine &= merged_names.contains(name);
     } else {
       remote_names.push_back(name);

@@ -14,13 +14,13 @@ namespace {
 /// If active nodes still do not answer after this many attempts, the root is the likelier one to be cut off.
 constexpr std::uint32_t max_attempt_count = 4;
 
-bool is_quorum(const AgentConfig& config, const std::vector<NodeId>& nodes) {
-  return config.is_quorum(nodes.size(), std::ranges::count(nodes, 0U) != 0);
+bool is_quorum(const AgentConfig& config, const Membership& membership, const std::vector<NodeId>& nodes) {
+  return create_quorum(config, membership).is_reached_by({nodes.begin(), nodes.end()});
 }
 
 /// Gives the ranks of `suspects` to spares, or else to the last active nodes. Returns nothing if no quorum is left.
-std::optional<SuccessionRequest> replace_active_nodes(const AgentConfig& config, SuccessionRequest request,
-                                                      const std::vector<NodeId>& suspects) {
+std::optional<SuccessionRequest> replace_active_nodes(const AgentConfig& config, const RunHistory& history,
+                                                      SuccessionRequest request, const std::vector<NodeId>& suspects) {
   std::vector<Member>& candidates = request.available_spares;
   const auto take_candidate = [&] {
     const Member spare = candidates.front();
@@ -34,12 +34,16 @@ std::optional<SuccessionRequest> replace_active_nodes(const AgentConfig& config,
     request.active_nodes.at(find_rank(request.active_nodes, suspect).value()) = successor;
     if (is_last_rank) request.active_nodes.pop_back();
   }
-  while (request.active_nodes.size() < config.target_active_count && !candidates.empty())
+  const std::size_t target_count = history.get_target_active_count(config);
+  while (request.active_nodes.size() < target_count && !candidates.empty())
     request.active_nodes.push_back(take_candidate());
+  for (; request.active_nodes.size() > target_count; request.active_nodes.pop_back())
+    request.spares.push_back(candidates.emplace_back(request.active_nodes.back()));
+  if (request.active_nodes.empty()) return std::nullopt;
 
   std::vector<NodeId> nodes = get_node_ids(request.active_nodes);
   std::ranges::copy(get_node_ids(request.spares), std::back_inserter(nodes));
-  return is_quorum(config, nodes) ? std::optional(std::move(request)) : std::nullopt;
+  return is_quorum(config, history.membership, nodes) ? std::optional(std::move(request)) : std::nullopt;
 }
 
 /// The ticks that an fsync or a request to etcd may take.
@@ -64,15 +68,22 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   std::vector<Member> candidates = list_available_spares(state);
   order_by_domain_load(state.history.failure_domains, active_nodes, candidates,
                        is_node_lost ? std::optional(failure.suspect) : std::nullopt);
-  return replace_active_nodes(config, {state.epoch + 1, 0, failure, active_nodes, state.spares, std::move(candidates)},
-                              is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
+  SuccessionRequest request{state.epoch + 1, 0, failure, active_nodes, state.spares, std::move(candidates)};
+  std::vector<NodeId> replaced_nodes;
+  for (const Member& member : active_nodes) {
+    const bool is_lost = is_node_lost && member.node == failure.suspect;
+    if (is_lost || state.history.is_leaving(member)) replaced_nodes.push_back(member.node);
+    // A leaving node keeps its vote and provides its copies.
+    if (!is_lost && state.history.is_leaving(member)) request.spares.push_back(member);
+  }
+  return replace_active_nodes(config, state.history, std::move(request), replaced_nodes);
 }
 
-std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, SuccessionRequest request,
-                                                   const std::vector<NodeId>& suspects) {
+std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, const RunHistory& history,
+                                                   SuccessionRequest request, const std::vector<NodeId>& suspects) {
   if (suspects.empty() || ++request.attempt == max_attempt_count) return std::nullopt;
   std::ranges::copy(suspects, std::back_inserter(request.removed_nodes));
-  return replace_active_nodes(config, std::move(request), suspects);
+  return replace_active_nodes(config, history, std::move(request), suspects);
 }
 
 SuccessionRequest plan_first_succession(const AgentConfig& config) {
@@ -190,7 +201,9 @@ void Succession::handle_tick() {
   if (claim_tick_count_ != 0) total_.is_refused |= claim_tick_count_++ > get_storage_tick_count(node_);
 }
 
-bool Succession::has_quorum() const { return is_quorum(node_.config, get_node_ids(total_.voters)); }
+bool Succession::has_quorum() const {
+  return is_quorum(node_.config, total_.summary.membership, get_node_ids(total_.voters));
+}
 
 // Restarted nodes trust the site's etcd in place of a quorum's promises. The agents' own etcd can learn of the epoch
 // later.
@@ -244,7 +257,8 @@ std::optional<EpochPlan> Succession::process_events(Duration idle_time) {
 }
 
 std::optional<SuccessionRequest> Succession::find_next_attempt() const {
-  return total_.is_refused ? std::nullopt : plan_next_attempt(node_.config, request_, total_.suspects);
+  return total_.is_refused ? std::nullopt
+                           : plan_next_attempt(node_.config, node_.state.history, request_, total_.suspects);
 }
 
 }  // namespace reprise::cluster

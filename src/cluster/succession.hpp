@@ -12,8 +12,8 @@ namespace reprise::cluster {
 std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& active_nodes,
                                                  const EpochState& state, const Failure& failure);
 /// Returns the next attempt of `request`, without the active nodes `suspects`, unless an Election must follow instead.
-std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, SuccessionRequest request,
-                                                   const std::vector<NodeId>& suspects);
+std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, const RunHistory& history,
+                                                   SuccessionRequest request, const std::vector<NodeId>& suspects);
 /// The request for the first epoch of a new run, in which each active node's rank is its id. It names no incarnations.
 SuccessionRequest plan_first_succession(const AgentConfig& config);
 

@@ -72,7 +72,9 @@ struct TlsSession::Callbacks {
     TlsSession& session = get_session(SSL_get_rbio(connection));
     const int field_count =
         std::sscanf(identity, "%8" SCNx32 " %8" SCNx32, &session.peer_index_, &session.expected_server_index_);
-    return field_count == 2 ? derive_key(session.credentials_, key) : 0;
+    Credentials credentials = session.credentials_;
+    if (credentials.is_joinable && session.peer_index_ == joining_node) credentials.run_id.clear();
+    return field_count == 2 ? derive_key(credentials, key) : 0;
   }
 
   static SSL_CTX* create_context() {

@@ -23,7 +23,8 @@ inline void from_json(const nlohmann::json& document, Address& address) {
   address = parse_address(document.get_ref<const std::string&>());
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain,
+                                   required_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, agent_count, is_sharing_verified, is_shared_memory_enabled,

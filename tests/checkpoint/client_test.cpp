@@ -49,8 +49,10 @@ class ClientTest : public ::testing::Test {
       servers.push_back(create_storage_server(platform, std::move(listener),
                                               {id, options.credentials, directory / std::to_string(id), false, {}}));
     }
-    for (const auto& server : servers) server->set_membership(1, options.members);
+    for (const auto& server : servers) server->set_membership(1, options.members, quorum);
   }
+
+  const Quorum quorum{{VoterSet{{0, 1, 2, 3}}}};
 
   std::pair<std::shared_ptr<OutputService>, std::shared_ptr<StorageClient>> create_services(std::uint32_t node_index) {
     StorageClientOptions node_options = options;
@@ -257,7 +259,7 @@ TEST_F(ClientTest, ServerRefusesStaleCorruptAndUnauthenticatedWrites) {
                            .pack = {{1, 0, 1}, 1, 4, storage::compute_checksum("data"), {}}};
   const StoragePeer& server = options.members[0];
   EXPECT_THAT(channel.call(server, request, "date").data, HasSubstr("checksum mismatch"));
-  servers[0]->set_membership(2, options.members);
+  servers[0]->set_membership(2, options.members, quorum);
   EXPECT_THAT(channel.call(server, request, "data").data, HasSubstr("epoch 1 is stale"));
   request.epoch = 2;
   storage::StorageChannel foreign_channel(platform, {"other secret", "run", "", 0, any_node}, 1min);

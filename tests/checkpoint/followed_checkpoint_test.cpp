@@ -29,7 +29,7 @@ TEST(FollowedCheckpoint, ReadsItsLogWhileEpochsChange) {
     machine.start_process([&](Platform& agent) {
       for (std::uint64_t epoch = 2; epoch < 20; ++epoch) {
         agent.get_clock().sleep_for(1ms);
-        run.get_server(0).set_membership(epoch, config.storage_peers);
+        run.get_server(0).set_membership(epoch, config.storage_peers, {});
       }
     });
     std::string log;

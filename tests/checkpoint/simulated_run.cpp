@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "checkpoint/format.hpp"
@@ -109,9 +110,15 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   }
   agent_count_ = agents.size();
   const auto peers = list_peers(agents);
+  VoterSet voters{members};
+  if (options_.agent_count != 0) {
+    voters.ids.resize(options_.agent_count);
+    std::iota(voters.ids.begin(), voters.ids.end(), 0);
+  }
+  std::ranges::sort(voters.ids);
   for (const NodeId id : agents) {
     ASSERT_TRUE(simulation.run_until([&] { return nodes_[id].server != nullptr; }, run_timeout));
-    nodes_[id].server->set_membership(epoch_, peers);
+    nodes_[id].server->set_membership(epoch_, peers, {{voters}});
   }
 
   StorageClientOptions options;

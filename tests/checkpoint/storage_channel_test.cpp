@@ -51,7 +51,7 @@ TEST(StorageChannelTest, AServerConfirmsNoEpochBeforeItHasJoinedOne) {
   storage::StorageChannel channel(platform, credentials, request_timeout);
   const storage::Request request{.operation = storage::Operation::check_epoch, .epoch = 1};
   EXPECT_FALSE(channel.call(peer, request).is_success);
-  server->set_membership(1, {peer});
+  server->set_membership(1, {peer}, {});
   EXPECT_TRUE(channel.call(peer, request).is_success);
 }
 

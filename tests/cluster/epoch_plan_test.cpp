@@ -59,6 +59,46 @@ TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
   EXPECT_TRUE(can_form_epoch(config, responses, 0s));
 }
 
+/// Makes `membership` that of the states of `ids`.
+void set_membership(const AgentConfig& config, Membership membership, const std::vector<NodeId>& ids,
+                    ProbeResponses& responses) {
+  membership.host_list_hash = hash_host_list(config);
+  for (const NodeId id : ids) responses.at(id).state.history.membership = membership;
+}
+
+TEST(EpochPlan, NeedsAQuorumOfTheNewestMembershipThatAnyNodeReports) {
+  const AgentConfig config = create_config(7, 0);
+  const Membership reduced{.epoch = 4, .version = 2, .non_voters = {0, 1, 2, 3}};
+  ProbeResponses voters = create_members(config, {4, 5});
+  set_membership(config, reduced, {5}, voters);
+  EXPECT_TRUE(can_form_epoch(config, voters, 0s));
+  ProbeResponses removed_nodes = create_members(config, {0, 1, 2, 3, 4});
+  set_membership(config, reduced, {4}, removed_nodes);
+  EXPECT_FALSE(can_form_epoch(config, removed_nodes, no_timeout));
+}
+
+TEST(EpochPlan, NeedsBothQuorumsWhileTheVotersChange) {
+  const AgentConfig config = create_config(7, 0);
+  const Membership joint{.epoch = 4, .version = 1, .non_voters = {0, 1, 2}, .previous_non_voters = std::set<NodeId>()};
+  for (const auto& [ids, is_quorum] :
+       {std::pair(std::vector<NodeId>{4, 5, 6}, false), {{0, 1, 2, 6}, false}, {{0, 4, 5, 6}, true}}) {
+    ProbeResponses responses = create_members(config, ids);
+    set_membership(config, joint, {6}, responses);
+    EXPECT_EQ(can_form_epoch(config, responses, no_timeout), is_quorum) << ::testing::PrintToString(ids);
+  }
+}
+
+TEST(EpochPlan, AnotherHostListNeedsAllItsNodesOnceTheMembershipHasChanged) {
+  const AgentConfig config = create_config(9, 0);
+  ProbeResponses responses = create_members(config, {0, 1, 2, 3, 4, 5, 6, 7});
+  for (auto& entry : responses) entry.second.is_current = false;
+  EXPECT_TRUE(can_form_epoch(config, responses, 30s));
+  set_membership(create_config(12, 0), {.epoch = 4, .version = 2, .non_voters = {11}}, {7}, responses);
+  EXPECT_FALSE(can_form_epoch(config, responses, no_timeout));
+  responses[8] = {};
+  EXPECT_TRUE(can_form_epoch(config, responses, 0s));
+}
+
 TEST(EpochPlan, KeepsABoundedHistoryOfRecoveries) {
   const AgentConfig config = create_config(1, 0);
   ProbeResponses responses = create_members(config, {0});
@@ -106,7 +146,8 @@ TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
       bool can_hide_record = false;
       for (std::uint32_t holders = 1; holders <= all_nodes; ++holders) {
         can_hide_record |=
-            config.is_quorum(std::popcount(holders), (holders & 1) != 0) && std::popcount(holders & present) <= 1;
+            create_quorum(config, {}).voter_sets[0].is_majority(std::popcount(holders), (holders & 1) != 0) &&
+            std::popcount(holders & present) <= 1;
       }
       EXPECT_EQ(can_form_epoch(config, create_restarted_members(config, ids), no_timeout), !can_hide_record)
           << node_count << " nodes, of which the mask " << present << " is present";

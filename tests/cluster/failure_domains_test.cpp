@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "checkpoint/replica_placement.hpp"
 #include "cluster/succession.hpp"
 
 namespace reprise::cluster {
@@ -27,7 +28,32 @@ SurvivableLosses find_losses(std::string_view hosts, std::string_view domains = 
   std::vector<StoragePeer> live_nodes = config.list_storage_peers();
   live_nodes.resize(live_nodes.size() - lost_count);
   set_failure_domains(create_domains(domains), live_nodes);
-  return find_survivable_losses(config, live_nodes);
+  return find_survivable_losses(config, create_quorum(config, {}).voter_sets[0], live_nodes);
+}
+
+/// The fewest domains in which any node of `names` places its copies, and the most copies.
+std::pair<std::size_t, std::size_t> measure_placement(std::string_view names) {
+  AgentConfig config;
+  for (std::size_t index = 0; index < names.size(); ++index) config.nodes.push_back({std::to_string(index), 1});
+  std::vector<StoragePeer> peers = config.list_storage_peers();
+  set_failure_domains(create_domains(names), peers);
+  std::pair<std::size_t, std::size_t> counts{names.size(), 0};
+  for (std::uint32_t index = 0; index < peers.size(); ++index) {
+    const auto holders = storage::ReplicaPlacement(peers, index).choose_servers({}, [](NodeId) {
+      return storage::ReplicaPlacement::Availability::available;
+    });
+    std::set<std::string> domains;
+    for (const StoragePeer& holder : holders) domains.insert(holder.domain);
+    counts = {std::min(counts.first, domains.size()), std::max(counts.second, holders.size())};
+  }
+  return counts;
+}
+
+TEST(FailureDomains, CopiesLieInThreeDomainsUnlessTheThirdIsTooSmall) {
+  for (const char* names : {"xyz", "xxxxxyyyyyzz", "xxxxxxyyyyyz", "xyxyxyxyxzxz", "xxxxxxxxyzwv"})
+    EXPECT_THAT(measure_placement(names), ::testing::Pair(3, 3)) << names;
+  for (const char* names : {"xxxyyy", "xxxxxxxxxxyyyyyyyyyyz"})
+    EXPECT_THAT(measure_placement(names), ::testing::Pair(2, 3)) << names;
 }
 
 TEST(FailureDomains, SlurmTopologyYieldsTheLeafSwitch) {

@@ -46,7 +46,7 @@ TEST(Succession, FillsTheVacantRankWithASpareThatIsReadyOrWithTheLastRank) {
 
 TEST(Succession, RepeatsItsEpochWithoutFurtherSuspectsWhileAQuorumIsLeft) {
   const auto plan_attempt = [](const std::vector<NodeId>& suspects) {
-    return plan_next_attempt(create_config(0), plan_request(0, Kind::node_silent, 1).value(), suspects);
+    return plan_next_attempt(create_config(0), {}, plan_request(0, Kind::node_silent, 1).value(), suspects);
   };
   EXPECT_EQ(plan_attempt({2}).value().epoch, last_epoch + 1);
   EXPECT_THAT(list_ranks(plan_attempt({2})), ElementsAre(0, 4, 5, 3));

@@ -201,18 +201,32 @@ MachineRun::MachineRun(Workload workload, int node_count, int length, const Argu
   wrappers_.resize(node_count);
   for (int node = 0; node < node_count; ++node) {
     if (node != 0) host_list_ += ',';
-    host_list_ += hosts.empty() ? get_private_loopback_prefix() + std::to_string(node + 1) : hosts[node];
+    host_list_ +=
+        addresses_.emplace_back(hosts.empty() ? get_private_loopback_prefix() + std::to_string(node + 1) : hosts[node]);
   }
   write_file(get_path("secret"), "a secret for one test");
   permissions(get_path("secret"), std::filesystem::perms(0600));
 }
 
 void MachineRun::start_node(int node, const Arguments& options) {
+  start_agent(node, {"--hosts", host_list_, "--index", std::to_string(node)}, options);
+}
+
+void MachineRun::join_node(int node, int contact, const Arguments& options) {
+  const std::string port = std::to_string(12000 + getpid() % 200 * 40 + 5 * node);
+  if (node == std::ssize(nodes_)) {
+    nodes_.emplace_back();
+    wrappers_.emplace_back();
+    addresses_.push_back("127.0.0.1:" + port);
+  }
+  start_agent(node, {"--join", addresses_.at(contact), "--port", port}, options);
+}
+
+void MachineRun::start_agent(int node, const Arguments& identity, const Arguments& options) {
   Arguments command =
-      concatenate(wrappers_[node], {get_program_path("reprise"), "node", "--hosts", host_list_, "--index",
-                                    std::to_string(node), "--secret-file", get_path("secret"), "--transport", "tcp",
-                                    "--report", get_path("report-" + std::to_string(node))});
-  for (const Arguments& part : {get_common_options(), options, Arguments{"--"}, get_program()})
+      concatenate(wrappers_[node], {get_program_path("reprise"), "node", "--secret-file", get_path("secret"),
+                                    "--transport", "tcp", "--report", get_path("report-" + std::to_string(node))});
+  for (const Arguments& part : {identity, get_common_options(), options, Arguments{"--"}, get_program()})
     command = concatenate(command, part);
   nodes_[node] = std::make_unique<BackgroundCommand>(command);
 }
@@ -239,10 +253,12 @@ void MachineRun::wait_for_thread_states(int node, std::string_view states) {
   });
 }
 
-int MachineRun::wait_for_node(int node) {
-  const CommandResult result = std::exchange(nodes_[node], nullptr)->wait();
+int MachineRun::wait_for_node(int node) { return wait_for_result(node).exit_status; }
+
+CommandResult MachineRun::wait_for_result(int node) {
+  CommandResult result = std::exchange(nodes_[node], nullptr)->wait();
   earlier_output_ += result.standard_output;
-  return result.exit_status;
+  return result;
 }
 
 void MachineRun::kill_node(int node) {

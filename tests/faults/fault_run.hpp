@@ -84,7 +84,10 @@ class MachineRun : public CheckedRun {
 
   void start_node(int node, const Arguments& options = {});
   void start_all_nodes(const Arguments& options = {});
+  /// Starts the node with the next index on the machine 127.0.0.1, with `--join` and the address of `contact`.
+  void join_node(int node, int contact, const Arguments& options = {});
   void kill_node(int node);
+  CommandResult wait_for_result(int node);
   /// Returns the exit status.
   int wait_for_node(int node);
   /// Signals the agent and its children.
@@ -95,6 +98,9 @@ class MachineRun : public CheckedRun {
   Json finish();
 
  private:
+  void start_agent(int node, const Arguments& identity, const Arguments& options);
+
+  std::vector<std::string> addresses_;  ///< By node.
   std::string host_list_;
   std::vector<Arguments> wrappers_;
   std::vector<std::unique_ptr<BackgroundCommand>> nodes_;

@@ -44,6 +44,29 @@ TEST_F(HostFile, RunsOnEveryHostAndLeavesTheResultsWithTheLauncher) {
   EXPECT_TRUE(exists(run_directory / "diagnostics/timeline.json"));
 }
 
+TEST_F(HostFile, ResizeAndDrainMoveTheRunToOtherHosts) {
+  const std::string report = directory / "report.json";
+  BackgroundCommand run(
+      create_command(concatenate(frequent_checkpoints, {"--nodes=2", "--report", report}), {step_program, "4000"}));
+  wait_for_status(run_directory, has_checkpoint);
+  write_file(directory / "further-hosts", "wave3\nwave4\n");
+  const auto resize = run_command(
+      {reprise, "resize", "--run-directory", run_directory, "--nodes=4", "--hostfile", directory / "further-hosts"});
+  ASSERT_EQ(resize.exit_status, 0) << resize;
+  const auto drain = run_command({reprise, "drain", "--run-directory", run_directory, "0", "1"});
+  ASSERT_EQ(drain.exit_status, 0) << drain;
+  for (const char* host : {"wave1", "wave2"}) {
+    wait_until([&] { return list_run_processes(host).empty(); });
+    remove_all(get_disk(host) / "run");
+  }
+  const auto result = run.wait();
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_expected_output("4000"));
+  EXPECT_EQ(read_status(run_directory)["nodes"][3]["host"], "wave4");
+  EXPECT_TRUE(nlohmann::json::parse(read_file(report))["recoveries"].empty()) << result;
+  expect_no_run_processes();
+}
+
 TEST_F(HostFile, LocalOutputFilesAreCollectedOnTheLaunchersHost) {
   const std::string program = REPRISE_BINARY_DIRECTORY "/test-bin/output_program";
   const auto run = run_command(create_command({"--output-location=local"}, {program, local_directory / "output", "3"}));

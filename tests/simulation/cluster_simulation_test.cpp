@@ -65,6 +65,8 @@ INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
 INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
                          split_seeds({"startup", "concurrent", "shutdown", "rack"}, seeds_per_test, 10),
                          format_range_name);
+INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
+                         split_seeds({"attrition", "membership"}, 20, 5), format_range_name);
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   const auto summary = simulate_seeds(0, seeds_per_test, "standby");

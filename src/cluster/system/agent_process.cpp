@@ -40,6 +40,11 @@ constexpr int heap_trim_interval_milliseconds = 2000;
 /// After SIGINT, a disk that hangs delays the exit by this time.
 constexpr Duration interrupt_timeout = std::chrono::seconds(5);
 
+struct {
+  std::mutex mutex;
+  std::optional<MembershipRequest> request;
+} pending_request;
+
 void write_exit_marker(const AgentConfig& agent) {
   if (!agent.has_launcher) std::ofstream(Path(agent.directory) / exit_marker_name).close();
 }
@@ -59,7 +64,7 @@ AgentConfig complete_config(const ProcessConfig& config) {
   agent.has_crashed = !remove(Path(agent.directory) / exit_marker_name, ignored) && !agent.has_launcher;
   utsname system{};
   uname(&system);
-  agent.machine_name = std::string(system.nodename) + ' ' + agent.nodes.at(agent.id).host + ':';
+  agent.machine_name = std::string(system.nodename) + ' ' + agent.get_node(agent.id).host + ':';
   if (agent.is_resume && !agent.is_restart) agent.journal_epoch = read_journal_epoch(agent);
   return agent;
 }
@@ -97,18 +102,18 @@ class SystemHost final : public Host {
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
     return start_system_program(std::move(options), pinned_config, Path(config_.agent.directory) / "program.log",
-                                std::make_unique<ProgramFiles>(config_.agent, pinned_config, writer_notes_),
+                                std::make_unique<ProgramFiles>(get_current_config(), pinned_config, writer_notes_),
                                 [this] { wake_agent(); });
   }
 
   std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
       const MetadataStoreMember& member, const std::vector<MetadataStoreMember>& members) override {
-    return start_etcd(config_.agent, member, members, create_tls_files());
+    return start_etcd(get_current_config(), member, members, create_tls_files());
   }
 
   std::unique_ptr<MetadataStore> connect_metadata_store(const std::string& run_id,
                                                         const std::vector<NodeId>& nodes) override {
-    const AgentConfig& agent = config_.agent;
+    const AgentConfig agent = get_current_config();
     if (agent.is_metadata_store_external)
       return connect_etcd(agent, run_id, config_.metadata_store_endpoints, config_.metadata_store_tls);
     std::vector<std::string> urls;
@@ -166,12 +171,29 @@ class SystemHost final : public Host {
   std::string take_file_notes() override { return writer_notes_.take_unsent_notes(); }
   void merge_file_notes(std::string_view notes) override { writer_notes_.merge_notes(notes); }
 
+  std::optional<MembershipRequest> take_membership_request() override {
+    const std::scoped_lock lock(pending_request.mutex);
+    return std::exchange(pending_request.request, std::nullopt);
+  }
+
+  void set_added_nodes(const std::vector<Address>& added_nodes) override {
+    const std::scoped_lock lock(mutex_);
+    added_nodes_ = added_nodes;
+  }
+
   void flush_events() {
     std::unique_lock lock(mutex_);
     has_changed_.wait(lock, [&] { return events_.empty(); });
   }
 
  private:
+  AgentConfig get_current_config() {
+    AgentConfig agent = config_.agent;
+    const std::scoped_lock lock(mutex_);
+    agent.added_nodes = added_nodes_;
+    return agent;
+  }
+
   /// Returns false if no agent is running.
   bool wake_agent() {
     const std::scoped_lock lock(wake_mutex_);
@@ -188,7 +210,7 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(tls_mutex_);
     const AgentConfig& agent = config_.agent;
     if (tls_files_.key.empty() || !std::filesystem::exists(tls_files_.key)) {
-      tls_files_ = write_certificates(agent.secret, agent.nodes[agent.id].host, get_tls_directory(agent.directory));
+      tls_files_ = write_certificates(agent.secret, agent.get_node(agent.id).host, get_tls_directory(agent.directory));
     }
     return tls_files_;
   }
@@ -267,6 +289,7 @@ class SystemHost final : public Host {
   std::condition_variable has_changed_;
   std::list<Event> events_;  ///< The first one is being delivered.
   std::optional<std::uint64_t> unprinted_index_;
+  std::vector<Address> added_nodes_ = config_.agent.added_nodes;
 };
 
 /// Calls finish_program_files(), which may copy large files. An error replaces `outcome`.
@@ -284,6 +307,11 @@ void wait_for_program_files(const AgentConfig& agent, SystemHost& host, Outcome&
 
 }  // namespace
 
+void submit_membership_request(MembershipRequest request) {
+  const std::scoped_lock lock(pending_request.mutex);
+  pending_request.request = std::move(request);
+}
+
 Descriptor block_signals(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
   sigemptyset(&signals);
@@ -291,6 +319,8 @@ Descriptor block_signals(std::initializer_list<int> signal_numbers) {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   return Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
 }
+
+void block_agent_signals() { block_signals({SIGTERM, SIGUSR1, SIGINT}); }
 
 void raise_descriptor_limit() {
   rlimit limit{};

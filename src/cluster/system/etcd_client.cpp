@@ -150,7 +150,8 @@ class EtcdClient final : public MetadataStore {
     for (const Json& member : response.at("members")) {
       NodeId node = 0;
       const std::string url = member.at("peerURLs").at(0);
-      while (node < config_.nodes.size() && get_etcd_url(config_, node, Service::metadata_store_peer) != url) ++node;
+      while (node < config_.get_node_count() && get_etcd_url(config_, node, Service::metadata_store_peer) != url)
+        ++node;
       members.push_back({std::stoull(member.at("ID").get<std::string>()), node, member.value("name", ""),
                          member.value("isLearner", false)});
     }
@@ -273,7 +274,7 @@ class EtcdClient final : public MetadataStore {
     return {0, error.what()};
   }
 
-  const AgentConfig& config_;
+  const AgentConfig config_;
   std::string claim_key_;
   std::string record_key_;
   std::string base_key_;

@@ -61,7 +61,7 @@ files::InputLog::Options create_input_log_options(const AgentConfig& agent, cons
                                    agent_start_time,
                                    config.first_epoch,
                                    start_snapshot};
-  for (NodeId id = 0; agent.is_local && id < agent.nodes.size(); ++id) {
+  for (NodeId id = 0; agent.is_local && id < agent.get_node_count(); ++id) {
     if (id != agent.id)
       options.readable_directories.push_back(node_directory.parent_path() / fmt::format("node-{}", id) / relative_path);
   }
@@ -92,7 +92,7 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
 
 ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config, files::WriterNotes& writer_notes)
     : node_directory_(agent.directory),
-      has_other_disks_(!agent.is_local && agent.nodes.size() > 1),
+      has_other_disks_(!agent.is_local && agent.get_node_count() > 1),
       server_(std::make_shared<files::FileServer>(create_view_options(agent, config, writer_notes))) {
   observe_config(config);
 }

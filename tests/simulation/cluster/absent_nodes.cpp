@@ -6,6 +6,21 @@
 
 namespace reprise::simulation {
 
+bool Survivors::is_quorum(const std::set<NodeId>& nodes) const {
+  const auto is_majority = [&](const std::set<NodeId>& non_voters) {
+    int balance = 0;
+    std::optional<NodeId> first_voter;
+    for (NodeId node = 0; node < node_count; ++node) {
+      if (non_voters.contains(node)) continue;
+      balance += nodes.contains(node) ? 1 : -1;
+      if (!first_voter) first_voter = node;
+    }
+    return balance > 0 || (balance == 0 && nodes.contains(first_voter.value()));
+  };
+  return is_majority(membership.non_voters) &&
+         is_majority(membership.previous_non_voters.value_or(membership.non_voters));
+}
+
 Survivors find_survivors(SimulatedCluster& cluster) {
   Survivors survivors;
   std::uint64_t newest_epoch = 0;
@@ -18,20 +33,19 @@ Survivors find_survivors(SimulatedCluster& cluster) {
     if (state.last_epoch < node.initial_state.last_epoch) state = node.initial_state;
     if (state.last_epoch == 0) continue;
     survivors.with_state.insert(id);
+    cluster::keep_newer(survivors.membership, state.history.membership);
     if (state.last_epoch > node.initial_state.last_epoch) survivors.trusted.insert(id);
     if (state.last_epoch < newest_epoch) continue;
     survivors.has_checkpoint = state.checkpoint && (survivors.has_checkpoint || state.last_epoch > newest_epoch);
     newest_epoch = state.last_epoch;
   }
+  survivors.node_count = cluster::count_nodes(cluster.get_config(), survivors.membership);
   return survivors;
 }
 
 bool may_wait_for_destroyed_nodes(const cluster::AgentConfig& config, const Survivors& survivors) {
-  const std::size_t node_count = config.nodes.size();
-  const auto is_quorum = [&](const std::set<NodeId>& nodes) {
-    return 2 * nodes.size() > node_count || (2 * nodes.size() == node_count && nodes.contains(0));
-  };
-  if (survivors.all.size() == node_count || is_quorum(survivors.trusted)) return false;
+  const auto is_quorum = [&](const std::set<NodeId>& nodes) { return survivors.is_quorum(nodes); };
+  if (survivors.all.size() == survivors.node_count || is_quorum(survivors.trusted)) return false;
   const bool is_first_start = survivors.with_state.empty() && (!survivors.has_restart || config.is_resume);
   const std::set<NodeId>& voters = is_first_start ? survivors.all : survivors.with_state;
   if (!is_quorum(voters)) return true;

@@ -13,7 +13,11 @@ struct Survivors {
   std::set<NodeId> with_state;
   std::set<NodeId> trusted;  ///< Their agents have entered a new epoch since they started.
   bool has_restart = false;
-  bool has_checkpoint = false;  ///< In every state file of the newest epoch.
+  bool has_checkpoint = false;     ///< In every state file of the newest epoch.
+  cluster::Membership membership;  ///< The newest in any state file.
+  std::size_t node_count = 0;      ///< Of `membership`.
+
+  [[nodiscard]] bool is_quorum(const std::set<NodeId>& nodes) const;
 };
 
 Survivors find_survivors(SimulatedCluster& cluster);

@@ -23,8 +23,12 @@ std::optional<std::string> find_pack(const DiskSnapshot& disk, const Path& direc
 
 }  // namespace
 
-Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, WorkloadResult expected)
-    : simulation_(simulation), machines_(machines), expected_(std::move(expected)) {}
+Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, std::size_t listed_node_count,
+                 WorkloadResult expected)
+    : simulation_(simulation),
+      machines_(machines),
+      listed_node_count_(listed_node_count),
+      expected_(std::move(expected)) {}
 
 void Checker::observe_program_start(const ProgramConfig& config) {
   is_directory_shared_ = config.is_directory_shared;
@@ -48,6 +52,13 @@ void Checker::observe_commit_request(const std::string& record) {
 }
 
 void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t position) {
+  // An earlier epoch may be behind the run's last checkpoint, and must still acknowledge nothing that a later one
+  // lacks.
+  for (auto later = epochs_.upper_bound(epoch_number); later != epochs_.end(); ++later) {
+    if (later->second.resume_position >= position) continue;
+    simulation_.report_failure(fmt::format("fencing: epoch {} acknowledges position {}, but epoch {} has resumed at {}",
+                                           epoch_number, position, later->first, later->second.resume_position));
+  }
   if (position <= acknowledged_position_) return;
   acknowledged_epoch_ = epoch_number;
   acknowledged_position_ = position;
@@ -59,6 +70,25 @@ void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t 
   check_copies(record, is_directory_shared_ ? 1 : std::min(replication_factor, epoch.active_nodes.size()));
   if (epoch_number == get_newest_epoch()) check_record_copies(record, epoch);
   std::erase_if(damage_times_, [&](const auto& entry) { return entry.second < epoch.start_time; });
+}
+
+std::set<NodeId> Checker::list_voters(std::uint64_t epoch) const {
+  std::set<NodeId> voters;
+  const auto status = statuses_.find(epoch);
+  const std::size_t added_count = status != statuses_.end() ? status->second.added_nodes.size() : 0;
+  for (NodeId node = 0; node < listed_node_count_ + added_count; ++node) {
+    if (status == statuses_.end() || std::ranges::count(status->second.non_voters, node) == 0) voters.insert(node);
+  }
+  return voters;
+}
+
+void Checker::check_copies_without(const std::set<NodeId>& nodes) {
+  const Epoch& epoch = epochs_.at(get_newest_epoch());
+  const auto record = epoch.requested_records.find(acknowledged_position_);
+  if (record == epoch.requested_records.end() || is_directory_shared_) return;
+  ignored_disks_ = nodes;
+  check_copies(record->second, std::min(replication_factor, list_voters(get_newest_epoch()).size()));
+  ignored_disks_.clear();
 }
 
 void Checker::check_resume_positions() {
@@ -81,6 +111,7 @@ void Checker::check_copies(const std::string& record, std::size_t required_count
     for (NodeId node = 0; node < disks.size(); ++node) {
       const auto copy = find_pack(disks[node], is_directory_shared_ ? shared_directory : node_directory, pack);
       if (copy) content = *copy;
+      if (ignored_disks_.contains(node)) continue;
       const bool is_lost = !is_directory_shared_ && damage_times_.contains(node);
       if (copy || (is_lost && std::ranges::count(pack.holders, node) != 0)) ++copy_count;
     }
@@ -164,12 +195,14 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
   const bool has_all_active_nodes =
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
   const std::size_t required_count =
-      std::min(replication_factor, epoch.active_nodes.size() + spare_counts_[acknowledged_epoch_]);
+      std::min(replication_factor, epoch.active_nodes.size() + statuses_[acknowledged_epoch_].spares.size());
   // A shared directory must suffice for a resume, whatever disks are lost.
   const bool has_copies = is_directory_shared_
                               ? std::ranges::any_of(simulation_.get_shared_disk().get_durable_snapshot(), has_record)
                               : holders.size() >= required_count;
-  if (has_all_active_nodes && 2 * holders.size() >= machines_.size() && has_copies) return;
+  const std::set<NodeId> voters = list_voters(acknowledged_epoch_);
+  const std::size_t vote_count = std::ranges::count_if(holders, [&](NodeId node) { return voters.contains(node); });
+  if (has_all_active_nodes && 2 * vote_count >= voters.size() && has_copies) return;
   simulation_.report_failure(
       fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
                   acknowledged_position_, fmt::join(holders, " ")));
@@ -220,6 +253,7 @@ void Checker::check_outputs(std::uint64_t epoch) {
 
 void Checker::observe_fresh_start() {
   epochs_.clear();
+  statuses_.clear();
   publishing_epochs_.clear();
   printed_line_count_ = 0;
   if (acknowledged_position_ == 0) return;
@@ -232,7 +266,9 @@ bool Checker::may_damage_disk(NodeId node) const {
   for (auto epoch = epochs_.lower_bound(writing_epoch_); epoch != epochs_.end(); ++epoch)
     copy_count = std::min(copy_count, epoch->second.active_nodes.size());
   const std::size_t damaged_count = damage_times_.size() + (damage_times_.contains(node) ? 0 : 1);
-  return damaged_count < copy_count && 2 * damaged_count < machines_.size();
+  const std::size_t node_count =
+      is_damage_limited_by_voters_ ? list_voters(get_newest_epoch()).size() : machines_.size();
+  return damaged_count < copy_count && 2 * damaged_count < node_count;
 }
 
 void Checker::observe_disk_damage(NodeId node, bool is_permanent) {

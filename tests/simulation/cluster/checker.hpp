@@ -14,12 +14,13 @@ inline constexpr const char* shared_directory = "/shared/run";
 /// Observes what crosses the agents' Host interface, and reports every broken promise to the simulation.
 class Checker {
  public:
-  Checker(Simulation& simulation, const std::vector<Machine*>& machines, WorkloadResult expected);
+  Checker(Simulation& simulation, const std::vector<Machine*>& machines, std::size_t listed_node_count,
+          WorkloadResult expected);
 
   void observe_program_start(const ProgramConfig& config);
   void observe_commit_request(const std::string& record);
-  /// Call it for each status of the coordinator of `epoch`.
-  void observe_spare_count(std::uint64_t epoch, std::size_t spare_count) { spare_counts_[epoch] = spare_count; }
+  /// Call it for each status of a coordinator.
+  void observe_status(const cluster::RunStatus& status) { statuses_[status.epoch] = status; }
   void observe_acknowledgement(std::uint64_t epoch, std::uint64_t position);
   /// A program of `epoch` has replaced `path` on the shared file system.
   void observe_publication(std::uint64_t epoch, const Path& path);
@@ -35,6 +36,14 @@ class Checker {
   [[nodiscard]] bool may_damage_disk(NodeId node) const;
   /// A permanent loss counts against the limit for the rest of the run.
   void observe_disk_damage(NodeId node, bool is_permanent);
+  /// The run has removed `node`, so its disk no longer counts against the limit.
+  void forget_disk_damage(NodeId node) { damage_times_.erase(node); }
+  /// From now on, a majority of the current voters must remain intact.
+  void limit_damage_by_voters() { is_damage_limited_by_voters_ = true; }
+  /// Requires that the last acknowledged checkpoint has all its copies without the disks of `nodes`.
+  void check_copies_without(const std::set<NodeId>& nodes);
+  /// The last one of the newest epoch's coordinator.
+  [[nodiscard]] const cluster::RunStatus& get_status() { return statuses_[get_newest_epoch()]; }
 
   [[nodiscard]] std::uint64_t get_acknowledged_position() const { return acknowledged_position_; }
   [[nodiscard]] std::uint64_t get_newest_epoch() const { return epochs_.empty() ? 0 : epochs_.rbegin()->first; }
@@ -53,6 +62,8 @@ class Checker {
     std::map<std::uint64_t, std::string> requested_records;  ///< By position.
   };
 
+  /// The nodes that vote according to the last status of `epoch`.
+  [[nodiscard]] std::set<NodeId> list_voters(std::uint64_t epoch) const;
   void check_resume_positions();
   /// Returns the files that `reprise collect` would restore from the last checkpoint of `epoch`.
   [[nodiscard]] DiskSnapshot collect_outputs(const Epoch& epoch) const;
@@ -61,11 +72,14 @@ class Checker {
 
   Simulation& simulation_;
   const std::vector<Machine*>& machines_;
+  std::size_t listed_node_count_;  ///< Without the machines that have joined.
   WorkloadResult expected_;
   std::map<std::uint64_t, Epoch> epochs_;
   std::map<Path, std::uint64_t> publishing_epochs_;
-  std::uint64_t writing_epoch_ = 0;                    ///< The last one that acknowledged a checkpoint of its own.
-  std::map<std::uint64_t, std::size_t> spare_counts_;  ///< By epoch.
+  std::uint64_t writing_epoch_ = 0;                       ///< The last one that acknowledged a checkpoint of its own.
+  std::map<std::uint64_t, cluster::RunStatus> statuses_;  ///< By epoch.
+  bool is_damage_limited_by_voters_ = false;
+  std::set<NodeId> ignored_disks_;
   std::uint64_t acknowledged_epoch_ = 0;
   std::uint64_t acknowledged_position_ = 0;
   std::uint64_t printed_line_count_ = 0;

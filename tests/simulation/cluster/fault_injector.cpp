@@ -20,6 +20,7 @@ void FaultInjector::start_agents() {
 }
 
 bool FaultInjector::inject_fault() {
+  old_disks_.resize(cluster_.get_node_count());
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
     old_disks_[node].push_back(cluster_.get_machine(node).get_disk().get_durable_snapshot());
   }

@@ -8,6 +8,7 @@
 
 #include "simulation/cluster/absent_nodes.hpp"
 #include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/membership_faults.hpp"
 #include "simulation/cluster/staged_faults.hpp"
 #include "simulation/cluster/tree_faults.hpp"
 
@@ -45,6 +46,13 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
       config.nodes.push_back({fmt::format("host{}", node), 7000});
     config.checkpoint_interval = 1s;
   }
+  if (schedule == Schedule::attrition || schedule == Schedule::membership) {
+    config.nodes.resize(schedule == Schedule::attrition ? 12 : 3 + random.draw_integer(7));
+    for (std::size_t node = 0; node < config.nodes.size(); ++node)
+      config.nodes[node] = {fmt::format("host{}", node), 7000};
+    config.target_active_count = config.nodes.size() - random.draw_integer(config.nodes.size() / 2);
+    config.checkpoint_interval = random.draw_duration(1s, 4s);
+  }
   if (schedule >= Schedule::startup) enlarge_cluster(random, config);
   if (schedule == Schedule::rack) {
     if (random.draw_chance(0.5)) config.target_active_count = 1 + random.draw_integer(config.target_active_count);
@@ -65,7 +73,9 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
-  Workload workload = generate_workload(random, config.target_active_count, fault_free_duration);
+  const bool has_changes = schedule == Schedule::attrition || schedule == Schedule::membership;
+  Workload workload =
+      generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
   workload.has_migrations = has_migrations;
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
@@ -89,7 +99,8 @@ class Scenario {
                              config_.target_active_count, config_.has_launcher ? "with" : "no",
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_metadata_store_external ? "external" : "own"));
-    if (schedule_ == Schedule::rack && random_.draw_chance(0.5)) assign_failure_domains(random_, cluster_);
+    if ((schedule_ == Schedule::rack || schedule_ == Schedule::membership) && random_.draw_chance(0.5))
+      assign_failure_domains(random_, cluster_);
     start_run(false);
     inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {
@@ -122,12 +133,18 @@ class Scenario {
     const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
         {Schedule::rollback, &inject_rollback_after_partition},
         {Schedule::rack, &inject_correlated_losses},
+        {Schedule::attrition, &inject_attrition},
         {Schedule::spare, &inject_pause_of_spares},
         {Schedule::outage, &inject_outage_after_output},
         {Schedule::publisher, &inject_pause_during_publication}};
     if (staged_faults.contains(schedule_)) {
       injector_.heal_all_faults();
       if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
+    } else if (schedule_ == Schedule::membership) {
+      injector_.heal_all_faults();
+      statistics_.fault_count +=
+          change_membership(simulation_, random_, cluster_, injector_, [this] { start_run(true); });
+      injector_.heal_all_faults();
     } else if (schedule_ == Schedule::corruption) {
       run_with_bit_flips();
     } else if (schedule_ == Schedule::standby) {
@@ -297,7 +314,7 @@ class Scenario {
   bool resolve_destroyed_nodes() {
     const Survivors survivors = find_survivors(cluster_);
     if (!may_wait_for_destroyed_nodes(cluster_.get_config(), survivors)) return false;
-    if (2 * survivors.with_state.size() > cluster_.get_node_count()) {
+    if (survivors.is_quorum(survivors.with_state)) {
       cluster_.expect_status({"waiting for nodes", "--startup-timeout"}, max_status_age);
       cluster_.log("the user sets --startup-timeout");
       cluster_.get_config().startup_timeout = 30s;

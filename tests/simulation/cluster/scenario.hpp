@@ -15,6 +15,8 @@ enum class Schedule {
   standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
   slow,        ///< Random transient faults while some machines are slow.
   spare,       ///< See inject_pause_of_spares().
+  attrition,   ///< See inject_attrition().
+  membership,  ///< See change_membership().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().

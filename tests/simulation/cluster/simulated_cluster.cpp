@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "cluster/agent.hpp"
+#include "cluster/join_client.hpp"
 #include "cluster/state_file.hpp"
 #include "simulation/cluster/epoch_checking_transport.hpp"
 #include "support/random_tile_maps.hpp"
@@ -277,10 +278,10 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (const auto* lines = std::get_if<cluster::OutputLines>(&event)) cluster_.checker_.observe_lines(*lines);
     if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
+      if (message->text.find("; cause: ") != std::string::npos) ++cluster_.stage_counts_[Stage::recovery];
     }
     if (const auto* status = std::get_if<cluster::RunStatus>(&event)) {
-      if (!status->active_nodes.empty() && status->active_nodes[0] == node_)
-        cluster_.checker_.observe_spare_count(status->epoch, status->spares.size());
+      if (!status->active_nodes.empty() && status->active_nodes[0] == node_) cluster_.checker_.observe_status(*status);
       cluster_.nodes_[node_].status_message = status->message;
       cluster_.nodes_[node_].survivable_losses = status->survivable_losses;
       cluster_.nodes_[node_].status_time = cluster_.simulation_.get_scheduler().get_time();
@@ -296,6 +297,9 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
   std::size_t get_pending_event_count() override { return 0; }
   bool has_pending_lines() override { return false; }
   bool is_termination_requested() override { return cluster_.nodes_[node_].is_termination_requested; }
+  std::optional<cluster::MembershipRequest> take_membership_request() override {
+    return std::exchange(cluster_.nodes_[node_].request, std::nullopt);
+  }
 
  private:
   /// Stands in for the parent-death signal.
@@ -318,7 +322,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
       is_verbose_(is_verbose),
       nodes_(config_.nodes.size()),
       etcd_(simulation),
-      checker_(simulation, machines_, compute_sequential_result(workload)) {
+      checker_(simulation, machines_, nodes_.size(), compute_sequential_result(workload)) {
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
   simulation.get_shared_disk().set_rename_observer([this](const Path& target) {
     const auto program = program_epochs_.find(&simulation_.get_current_platform());
@@ -338,7 +342,10 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
     checker_.observe_resume_of_finished_run();
   cluster::AgentConfig config = config_;
   config.id = node;
-  config.listen_host = config.nodes[node].host;
+  // A machine that has joined knows only the nodes before it.
+  for (NodeId other = config.nodes.size(); other <= node; ++other)
+    config.added_nodes.push_back(added_nodes_.at(other - config.nodes.size()));
+  config.listen_host = config.get_node(node).host;
   config.is_restart = is_restart;
   config.failure_domain = nodes_[node].failure_domain;
   log(fmt::format("node {} starts its agent{}{}", node, is_restart ? " again" : "",
@@ -351,6 +358,24 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
     NodeHost host(*this, config.id, platform);
     cluster::run_agent(platform, config, host);
   });
+}
+
+NodeId SimulatedCluster::add_node(NodeId contact) {
+  const NodeId node = nodes_.size();
+  const Address address = added_nodes_.emplace_back(fmt::format("host{}", node), 7000);
+  const Address contact_address{machines_[contact]->get_host(), 7000};
+  nodes_.emplace_back().is_destroyed = true;
+  log(fmt::format("node {} joins through node {}", node, contact));
+  machines_.emplace_back(&simulation_.add_machine(address.host))->start_process([=, this](Process& platform) {
+    const auto host_list = cluster::request_host_list(platform, config_.secret, contact_address, address, 24h);
+    if (cluster::find_node_id(host_list, address) != node || host_list.nodes != config_.nodes)
+      simulation_.report_failure(fmt::format("fencing: node {} has received another id or host list", node));
+    simulation_.get_scheduler().schedule(1ms, [this, node] {
+      nodes_[node].is_destroyed = false;
+      start_agent(node, config_.has_launcher);
+    });
+  });
+  return node;
 }
 
 bool SimulatedCluster::wait_for_stage(Stage stage, Duration timeout) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "simulation/cluster/checker.hpp"
@@ -22,7 +23,8 @@ class SimulatedCluster {
     promotion,  ///< Of a standby.
     handover,   ///< An active node stands by.
     migration_proposal,
-    publication  ///< On the shared file system.
+    publication,  ///< On the shared file system.
+    recovery      ///< An epoch starts after a failure.
   };
 
   struct Node {
@@ -38,12 +40,16 @@ class SimulatedCluster {
     std::string status_message;  ///< As `reprise status` would show it.
     Duration status_time{};
     std::optional<cluster::SurvivableLosses> survivable_losses;
+    std::optional<cluster::MembershipRequest> request;  ///< For the agent to take.
   };
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);
 
   /// Does nothing if the agent is running, the node is destroyed or the run has succeeded.
   void start_agent(NodeId node, bool is_restart);
+  /// Adds a machine that asks `contact` for an id, and then starts its agent. Until then it counts as destroyed.
+  NodeId add_node(NodeId contact);
+  [[nodiscard]] const cluster::RunStatus& get_status() { return checker_.get_status(); }
   /// The configuration of the agents that start from now on.
   cluster::AgentConfig& get_config() { return config_; }
   [[nodiscard]] NodeId get_node_count() const { return nodes_.size(); }
@@ -71,7 +77,8 @@ class SimulatedCluster {
   Workload workload_;
   bool is_verbose_;
   std::vector<Machine*> machines_;
-  std::vector<Node> nodes_;
+  std::deque<Node> nodes_;
+  std::vector<Address> added_nodes_;
   SimulatedEtcd etcd_;
   Checker checker_;
   std::optional<cluster::Outcome> outcome_;

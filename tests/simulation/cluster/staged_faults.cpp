@@ -26,7 +26,7 @@ std::vector<NodeId> list_nodes(const cluster::AgentConfig& config) {
 std::vector<NodeId> draw_bare_quorum(Random& random, const cluster::AgentConfig& config) {
   std::vector<NodeId> candidates = list_nodes(config);
   std::vector<NodeId> quorum;
-  while (!config.is_quorum(quorum.size(), std::ranges::count(quorum, 0U) != 0)) {
+  while (!cluster::create_quorum(config, {}).is_reached_by({quorum.begin(), quorum.end()})) {
     std::swap(candidates[random.draw_integer(candidates.size())], candidates.back());
     quorum.push_back(candidates.back());
     candidates.pop_back();
@@ -66,6 +66,9 @@ bool inject_rollback_after_partition(Simulation& simulation, Random& random, Sim
   const bool is_injected = cluster.wait_for_stage(Stage::first_task, stage_timeout) &&
                            cluster.wait_for_stage(Stage::acknowledgement, stage_timeout) &&
                            cluster.get_checker().may_damage_disk(damaged_node);
+  // A shared directory tells the stale nodes that they have been removed, so they are not even a bare quorum.
+  const bool is_removal_visible =
+      !cluster.get_config().shared_directory.empty() && !cluster.get_status().non_voters.empty();
   if (is_injected) {
     cluster.log(fmt::format("FAULT: the quorum loses power, and the disk of node {} is rolled back", damaged_node));
     for (const NodeId node : quorum) cluster.get_machine(node).lose_power();
@@ -82,7 +85,7 @@ bool inject_rollback_after_partition(Simulation& simulation, Random& random, Sim
   if (is_injected) {
     simulation.run_for(stage_timeout);
     if (!cluster.get_config().is_metadata_store_external && !cluster.get_outcome())
-      cluster.expect_status({"waiting for nodes", "only record"});
+      cluster.expect_status({"waiting for nodes", is_removal_visible ? "no answer from" : "only record"});
   }
   for (const NodeId node : quorum) cluster.start_agent(node, false);
   return is_injected;

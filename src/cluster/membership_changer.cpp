@@ -1,0 +1,211 @@
+#include "cluster/membership_changer.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "checkpoint/replica_placement.hpp"
+#include "cluster/member_tree.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// Signals within this time count as one request to stop. It is the time between Slurm's SIGTERM and its SIGKILL.
+constexpr Duration termination_period = std::chrono::seconds(30);
+
+std::vector<NodeId> subtract_nodes(const std::set<NodeId>& nodes, const std::set<NodeId>& other_nodes) {
+  std::vector<NodeId> difference;
+  std::ranges::set_difference(nodes, other_nodes, std::back_inserter(difference));
+  return difference;
+}
+
+}  // namespace
+
+MembershipChanger::MembershipChanger(Node& node, EpochMember& member, CheckpointCommitter& committer)
+    : node_(node), member_(member), committer_(committer) {
+  track_copies();
+  // The first commit of an epoch follows the repair of all copies, those of kept checkpoints and outputs included.
+  for (auto& entry : rebuild_sequences_) entry.second = 2;
+}
+
+void MembershipChanger::handle_request(const MembershipRequest& request) {
+  if (state_.is_stopping) return;
+  for (const Address& address : request.added_nodes) {
+    if (std::ranges::count(requested_nodes_, address) == 0) requested_nodes_.push_back(address);
+  }
+  if (request.active_count && request.active_count != state_.history.requested_active_count) {
+    EpochState state = state_;
+    state.history.requested_active_count = request.active_count;
+    member_.apply_state(std::move(state));
+  }
+  std::set<NodeId> remaining_nodes = list_staying_nodes();
+  for (const NodeId node : request.drained_nodes) remaining_nodes.erase(node);
+  if (!remaining_nodes.empty()) add_departures(request.drained_nodes, true);
+}
+
+void MembershipChanger::add_terminating_nodes(const std::vector<NodeId>& nodes) { add_departures(nodes, false); }
+
+void MembershipChanger::add_departures(const std::vector<NodeId>& nodes, bool is_drain) {
+  std::map<NodeId, std::uint64_t> incarnations;
+  for (const Member& member : member_.list_members()) incarnations[member.node] = member.incarnation;
+  std::map<NodeId, Departure> departures = state_.history.departures;
+  for (const NodeId node : nodes) {
+    const bool is_member = incarnations.contains(node);
+    if (!is_member && (node >= count_nodes(node_.config, membership_) || membership_.non_voters.contains(node)))
+      continue;
+    const Departure departure{is_member ? incarnations.at(node) : 0, is_drain, node_.get_run_time().value()};
+    const auto [entry, is_new] = departures.emplace(node, departure);
+    if (entry->second.incarnation != departure.incarnation && is_member) entry->second = departure;
+    entry->second.is_drain |= is_drain;
+    if (is_new && is_member)
+      node_.log(fmt::format("draining {}{}", node_.describe(node), is_drain ? "" : ", which has received SIGTERM"));
+  }
+  if (departures == state_.history.departures) return;
+  EpochState state = state_;
+  state.history.departures = std::move(departures);
+  member_.apply_state(std::move(state));
+  track_copies();
+}
+
+void MembershipChanger::remove_obsolete_departures() {
+  if (state_.history.departures.empty()) return;
+  EpochState state = state_;
+  const std::vector<Member> members = member_.list_members();
+  const auto is_obsolete = [&](const auto& entry) {
+    const auto& [node, departure] = entry;
+    const auto member = std::ranges::find(members, node, &Member::node);
+    if (member != members.end()) return member->incarnation != departure.incarnation;
+    return departure.is_drain ? membership_.non_voters.contains(node)
+                              : node_.get_run_time().value() > departure.run_time + termination_period;
+  };
+  if (std::erase_if(state.history.departures, is_obsolete) != 0) member_.apply_state(std::move(state));
+}
+
+std::size_t MembershipChanger::count_terminated_nodes() const {
+  return std::ranges::count_if(state_.history.departures, [this](const auto& entry) {
+    return !entry.second.is_drain && !entry.second.is_replaced && !find_rank(member_.get_active_nodes(), entry.first) &&
+           !member_.get_children().contains(entry.first);
+  });
+}
+
+void MembershipChanger::track_copies() {
+  std::vector<bool> is_holder(count_nodes(node_.config, membership_));
+  for (const Member& member : member_.get_active_nodes()) is_holder.at(member.node) = true;
+  for (const Member& spare : state_.spares) is_holder.at(spare.node) = !state_.history.is_leaving(spare);
+  for (NodeId node = 0; node < is_holder.size(); ++node) {
+    // The next checkpoint may be in progress.
+    is_holder[node] ? void(rebuild_sequences_.erase(node))
+                    : void(rebuild_sequences_.emplace(node, state_.sequence + 2));
+  }
+}
+
+bool MembershipChanger::are_copies_rebuilt(NodeId node) const {
+  const auto entry = rebuild_sequences_.find(node);
+  return entry != rebuild_sequences_.end() && member_.get_acknowledged_sequence() >= entry->second;
+}
+
+bool MembershipChanger::needs_checkpoint() const {
+  const auto is_waiting = [this](const auto& entry) {
+    const auto rebuild = rebuild_sequences_.find(entry.first);
+    return rebuild != rebuild_sequences_.end() && state_.sequence < rebuild->second &&
+           (entry.second.is_drain || member_.get_children().contains(entry.first));
+  };
+  return std::ranges::any_of(state_.history.departures, is_waiting);
+}
+
+std::set<NodeId> MembershipChanger::list_staying_nodes() const {
+  std::set<NodeId> nodes;
+  for (const Member& member : member_.get_active_nodes()) {
+    if (!state_.history.is_leaving(member)) nodes.insert(member.node);
+  }
+  for (const Member& spare : state_.spares) {
+    if (!state_.history.is_leaving(spare) && member_.get_children().at(spare.node).subtree.progress.saved_sequence != 0)
+      nodes.insert(spare.node);
+  }
+  return nodes;
+}
+
+std::set<NodeId> MembershipChanger::choose_non_voters() const {
+  const std::set<NodeId> staying_nodes = list_staying_nodes();
+  Membership next = membership_;
+  std::vector<Member> staying_members;
+  for (const NodeId node : staying_nodes) {
+    next.non_voters.erase(node);
+    staying_members.push_back({node});
+  }
+  for (const auto& [node, departure] : state_.history.departures) {
+    if (departure.is_drain && are_copies_rebuilt(node)) next.non_voters.insert(node);
+  }
+  const auto has_quorum = [&] { return create_quorum(node_.config, next).is_reached_by(staying_nodes); };
+  // Two voters survive no more failures than three of which one is absent, and that one may return.
+  if (!has_quorum() || storage::count_required_copies(node_.list_storage_peers(staying_members, state_.history)) ==
+                           storage::replication_factor) {
+    for (const auto& entry : rebuild_sequences_) {
+      if (are_copies_rebuilt(entry.first)) next.non_voters.insert(entry.first);
+    }
+  }
+  return has_quorum() ? next.non_voters : membership_.non_voters;
+}
+
+void MembershipChanger::change_voters(const std::set<NodeId>& non_voters) {
+  const std::vector<NodeId> added_voters = subtract_nodes(membership_.non_voters, non_voters);
+  const std::size_t listed_count = node_.config.nodes.size();
+  const auto joined_count = std::ranges::count_if(added_voters, [&](NodeId node) { return node >= listed_count; });
+  if (joined_count != 0) {
+    // A machine that joins replaces one that has left, or else adds to the active nodes.
+    EpochState state = state_;
+    const std::size_t spare_count = listed_count - node_.config.target_active_count;
+    const std::size_t staying_count = list_staying_nodes().size();
+    if (staying_count > spare_count) {
+      state.history.grown_active_count =
+          std::max<std::uint32_t>(state.history.grown_active_count, staying_count - spare_count);
+    }
+    auto unused_count = joined_count;
+    for (auto& [node, departure] : state.history.departures)
+      departure.is_replaced = departure.is_replaced || (!departure.is_drain && unused_count-- > 0);
+    member_.apply_state(std::move(state));
+  }
+  Membership next = membership_;
+  next.previous_non_voters = std::exchange(next.non_voters, non_voters);
+  committer_.propose_membership(std::move(next));
+}
+
+void MembershipChanger::release_leaving_nodes() {
+  if (state_.history.departures.empty()) return;
+  if (!member_.get_quorum().is_reached_by(list_staying_nodes())) return;
+  EpochState state = state_;
+  for (const Member& spare : state_.spares) {
+    if (!state.history.is_leaving(spare) || !are_copies_rebuilt(spare.node)) continue;
+    state.history.departures.at(spare.node).is_released = true;
+    state.history.drained_nodes.insert(spare.node);
+  }
+  if (state.history.departures != state_.history.departures) member_.apply_state(std::move(state));
+}
+
+void MembershipChanger::advance(bool may_change_voters) {
+  if (state_.is_stopping) return;
+  remove_obsolete_departures();
+  track_copies();
+  if (!committer_.can_propose_membership()) return;
+  Membership next = membership_;
+  if (const auto previous = std::exchange(next.previous_non_voters, std::nullopt)) {
+    if (const std::vector<NodeId> removed_nodes = subtract_nodes(next.non_voters, *previous); !removed_nodes.empty()) {
+      node_.log(fmt::format("the quorum no longer counts node{} {}; {} nodes vote", removed_nodes.size() > 1 ? "s" : "",
+                            fmt::join(removed_nodes, ", "), count_nodes(node_.config, next) - next.non_voters.size()));
+    }
+    return committer_.propose_membership(std::move(next));
+  }
+  for (const Address& address : std::exchange(requested_nodes_, {})) {
+    if (std::ranges::count(node_.config.nodes, address) + std::ranges::count(next.added_nodes, address) != 0) continue;
+    next.non_voters.insert(count_nodes(node_.config, next));
+    next.added_nodes.push_back(address);
+  }
+  if (next.added_nodes != membership_.added_nodes) return committer_.propose_membership(std::move(next));
+  // Until the epoch has committed a record of its own, the program may refuse the one that it resumes from.
+  if (!may_change_voters || member_.get_acknowledged_sequence() < 2) return;
+  const std::set<NodeId> non_voters = choose_non_voters();
+  non_voters != membership_.non_voters ? change_voters(non_voters) : release_leaving_nodes();
+}
+
+}  // namespace reprise::cluster

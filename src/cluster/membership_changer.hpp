@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/checkpoint_committer.hpp"
+
+namespace reprise::cluster {
+
+/// The coordinator's policy for the Membership. A member of the epoch becomes a voter, and an absent or leaving node
+/// loses its vote once a checkpoint has all its copies elsewhere.
+class MembershipChanger {
+ public:
+  MembershipChanger(Node& node, EpochMember& member, CheckpointCommitter& committer);
+
+  /// Does nothing for a request that has been handled before.
+  void handle_request(const MembershipRequest& request);
+  /// Records the departure of the members among `nodes`, which have received SIGTERM.
+  void add_terminating_nodes(const std::vector<NodeId>& nodes);
+  /// Call once in each heartbeat interval, and whenever a checkpoint or a membership has been committed.
+  void advance(bool may_change_voters);
+
+  /// Whether a node that leaves waits for a further checkpoint.
+  [[nodiscard]] bool needs_checkpoint() const;
+  /// The nodes that have left after a SIGTERM, so recently that it may have been meant for the whole run.
+  [[nodiscard]] std::size_t count_terminated_nodes() const;
+
+ private:
+  void add_departures(const std::vector<NodeId>& nodes, bool is_drain);
+  void remove_obsolete_departures();
+  void track_copies();
+  [[nodiscard]] bool are_copies_rebuilt(NodeId node) const;
+  /// The members of the epoch that are not leaving, and have saved a commit record in it.
+  [[nodiscard]] std::set<NodeId> list_staying_nodes() const;
+  [[nodiscard]] std::set<NodeId> choose_non_voters() const;
+  void change_voters(const std::set<NodeId>& non_voters);
+  void release_leaving_nodes();
+
+  Node& node_;
+  EpochMember& member_;
+  CheckpointCommitter& committer_;
+  const EpochState& state_ = member_.get_state();
+  const Membership& membership_ = state_.history.membership;
+  std::vector<Address> requested_nodes_;  ///< To add to the membership.
+  /// For each node that is absent or a leaving spare: the first EpochState::sequence with no copy on it.
+  std::map<NodeId, std::uint64_t> rebuild_sequences_;
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,316 @@
+#include "simulation/cluster/membership_faults.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+
+namespace reprise::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration change_timeout = 3min;
+constexpr std::size_t min_live_count = 3;
+
+/// Plays the user and the environment.
+class MembershipDriver {
+ public:
+  MembershipDriver(Simulation& simulation, Random& random, SimulatedCluster& cluster)
+      : simulation_(simulation), random_(random), cluster_(cluster) {}
+
+  [[nodiscard]] std::vector<NodeId> list_live_nodes() const {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.get_node(node).is_destroyed) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
+  NodeId draw_live_node() {
+    const NodeId coordinator = cluster_.get_checker().get_coordinator();
+    if (random_.draw_chance(0.3) && !cluster_.get_node(coordinator).is_destroyed) return coordinator;
+    const std::vector<NodeId> nodes = list_live_nodes();
+    return nodes[random_.draw_integer(nodes.size())];
+  }
+
+  /// Returns false if the run ends or `change_timeout` passes first. Repeats `request` meanwhile, as a command does.
+  bool wait_until(const std::function<bool()>& is_done, const std::optional<cluster::MembershipRequest>& request = {}) {
+    const auto is_over = [&] { return cluster_.get_outcome() || is_done(); };
+    for (Duration time{0}; time < change_timeout && !is_over(); time += 1s) {
+      if (request) cluster_.get_node(draw_live_node()).request = request;
+      simulation_.run_until(is_over, 1s);
+    }
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) cluster_.get_node(node).request.reset();
+    return !cluster_.get_outcome() && is_done();
+  }
+
+  bool wait_for_checkpoint(std::uint64_t min_epoch = 0) {
+    const std::uint64_t position = cluster_.get_checker().get_acknowledged_position();
+    return wait_until([&] {
+      return cluster_.get_checker().get_acknowledged_position() > position && cluster_.get_status().epoch >= min_epoch;
+    });
+  }
+
+  /// Whether the voters are exactly `nodes`.
+  [[nodiscard]] bool has_voters(const std::vector<NodeId>& nodes) const {
+    const cluster::RunStatus& status = cluster_.get_status();
+    return status.is_membership_settled &&
+           cluster_.get_config().nodes.size() + status.added_nodes.size() == nodes.size() + status.non_voters.size() &&
+           std::ranges::find_first_of(nodes, status.non_voters) == nodes.end();
+  }
+
+  bool wait_for_live_voters() {
+    if (!wait_until([this] { return has_voters(list_live_nodes()); })) return false;
+    for (const NodeId node : cluster_.get_status().non_voters) cluster_.get_checker().forget_disk_damage(node);
+    return true;
+  }
+
+  void save_old_disks() {
+    old_disks_.resize(cluster_.get_node_count());
+    for (const NodeId node : list_live_nodes())
+      old_disks_[node].push_back(cluster_.get_machine(node).get_disk().get_durable_snapshot());
+  }
+
+  void destroy_machines(const std::vector<NodeId>& nodes) {
+    cluster_.log(fmt::format("FAULT: the machines {} are lost", nodes));
+    for (const NodeId node : nodes) {
+      cluster_.get_checker().observe_disk_damage(node, true);
+      cluster_.get_node(node).is_destroyed = true;
+      cluster_.get_machine(node).lose_power();
+    }
+  }
+
+  void cut_off_nodes(const std::vector<NodeId>& nodes) {
+    for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
+      if (std::ranges::count(nodes, other) != 0) continue;
+      for (const NodeId node : nodes) {
+        const std::string& host = cluster_.get_machine(node).get_host();
+        simulation_.get_network().block_link(host, cluster_.get_machine(other).get_host());
+        simulation_.get_network().block_link(cluster_.get_machine(other).get_host(), host);
+      }
+    }
+  }
+
+  /// The removed nodes must form no epoch by themselves, and must join the run once they reach it.
+  bool restore_removed_nodes() {
+    const std::vector<NodeId> nodes = cluster_.get_status().non_voters;
+    if (nodes.empty()) return true;
+    const cluster::AgentConfig& config = cluster_.get_config();
+    // If no node of the host list is left, docs/guarantees.md tolerates only one damaged disk among them.
+    const bool may_empty_disks = list_live_nodes().front() < config.nodes.size();
+    const std::size_t damaged_index = random_.draw_integer(nodes.size());
+    const std::size_t intact_index = (damaged_index + 1) % nodes.size();
+    const double empty_chance = may_empty_disks ? 0.5 * static_cast<double>(random_.draw_integer(3)) : 0;
+    cluster_.log(fmt::format("FAULT: the removed nodes {} return, cut off from the others", nodes));
+    cut_off_nodes(nodes);
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = nodes[index];
+      SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
+      if (index == damaged_index && node < old_disks_.size() && !old_disks_[node].empty()) {
+        cluster_.log(fmt::format("FAULT: the disk of node {} is rolled back", node));
+        disk.restore_snapshot(old_disks_[node][random_.draw_integer(old_disks_[node].size())]);
+      } else if (index != intact_index && random_.draw_chance(empty_chance)) {
+        cluster_.log(fmt::format("FAULT: the disk of node {} is empty", node));
+        disk.restore_snapshot({});
+      }
+      cluster_.get_node(node).is_destroyed = false;
+      cluster_.start_agent(node, config.has_launcher);
+    }
+    // The longest wait for absent nodes is 30 s.
+    simulation_.run_until([this] { return cluster_.get_outcome().has_value(); }, 40s);
+    simulation_.get_network().unblock_links();
+    cluster_.log("the partition heals");
+    return wait_for_live_voters();
+  }
+
+  /// Throws unless `is_completed`, or the run has ended.
+  void expect_completion(bool is_completed, const std::string& step) const {
+    if (!is_completed && !cluster_.get_outcome())
+      throw std::runtime_error(fmt::format("liveness: {} has not completed", step));
+  }
+
+ protected:
+  Simulation& simulation_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+
+ private:
+  std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
+};
+
+class RandomChanges : public MembershipDriver {
+ public:
+  RandomChanges(Simulation& simulation, Random& random, SimulatedCluster& cluster, FaultInjector& injector,
+                const std::function<void()>& resume_run)
+      : MembershipDriver(simulation, random, cluster), injector_(injector), resume_run_(resume_run) {}
+
+  /// Returns false if the run has ended, or waits after a fault.
+  bool make_change() {
+    // Every disk is then intact, and the copies are where the live nodes would place them.
+    if (!wait_for_live_voters() || !wait_for_checkpoint() || !wait_for_checkpoint() || !wait_for_live_voters())
+      return false;
+    simulation_.run_for(random_.draw_duration(1ms, 1s));
+    save_old_disks();
+    has_fault_ = random_.draw_chance(0.4);
+    const bool may_shrink = list_live_nodes().size() > min_live_count;
+    const std::uint64_t kind = random_.draw_integer(may_shrink ? 8 : 3);
+    constexpr std::array steps{&RandomChanges::join_node,   &RandomChanges::join_node,
+                               &RandomChanges::resize_run,  &RandomChanges::drain_nodes,
+                               &RandomChanges::signal_node, &RandomChanges::lose_machine,
+                               &RandomChanges::lose_domain, &RandomChanges::isolate_minority};
+    const bool is_completed = (this->*steps[kind])();
+    if (!has_fault_) expect_completion(is_completed, fmt::format("the change of kind {}", kind));
+    return is_completed;
+  }
+
+ private:
+  /// The fault strikes during the change, and heals within 20 s.
+  void inject_concurrent_fault(const std::optional<cluster::MembershipRequest>& request = {}) {
+    if (!has_fault_) return;
+    if (request) cluster_.get_node(cluster_.get_checker().get_coordinator()).request = request;
+    const std::vector<NodeId> non_voters = cluster_.get_status().non_voters;
+    if (random_.draw_chance(0.6)) {
+      simulation_.run_until([&] { return cluster_.get_status().non_voters != non_voters; }, 15s);
+      simulation_.run_for(random_.draw_duration(10us, 100ms));
+    } else {
+      simulation_.run_for(random_.draw_duration(1ms, 5s));
+    }
+    if (cluster_.get_outcome()) return;
+    if (injector_.inject_fault()) resume_run_();
+    simulation_.run_for(random_.draw_duration(1s, 20s));
+    injector_.heal_all_faults();
+    if (cluster_.get_outcome() && cluster_.get_outcome()->is_stopped) resume_run_();
+  }
+
+  bool join_node() {
+    const NodeId contact = draw_live_node();
+    const NodeId node = cluster_.add_node(contact);
+    cluster_.get_node(node).failure_domain = cluster_.get_node(contact).failure_domain;
+    if (!wait_until([&] { return !cluster_.get_node(node).is_destroyed; })) return false;
+    inject_concurrent_fault();
+    return wait_for_live_voters();
+  }
+
+  bool resize_run() {
+    const auto count = static_cast<std::uint32_t>(2 + random_.draw_integer(list_live_nodes().size() - 1));
+    cluster_.log(fmt::format("the user resizes the run to {} active nodes", count));
+    const cluster::MembershipRequest request{.active_count = count};
+    inject_concurrent_fault(request);
+    return wait_until(
+        [&] {
+          return cluster_.get_status().active_nodes.size() == std::min<std::size_t>(count, list_live_nodes().size());
+        },
+        request);
+  }
+
+  bool drain_nodes() {
+    std::set<NodeId> nodes;
+    for (auto count = 1 + random_.draw_integer(list_live_nodes().size() - min_live_count); count > 0; --count)
+      nodes.insert(draw_live_node());
+    cluster_.log(fmt::format("the user drains the nodes {}", nodes));
+    const cluster::MembershipRequest request{.drained_nodes = {nodes.begin(), nodes.end()}};
+    inject_concurrent_fault(request);
+    return finish_drain(nodes, request);
+  }
+
+  bool signal_node() {
+    const NodeId node = draw_live_node();
+    cluster_.log(fmt::format("FAULT: SIGTERM to the agent on node {}", node));
+    cluster_.get_node(node).is_termination_requested = true;
+    has_fault_ = false;
+    return finish_drain({node}, std::nullopt);
+  }
+
+  /// The machines are lost with their disks as soon as the run has released them.
+  bool finish_drain(const std::set<NodeId>& nodes, const std::optional<cluster::MembershipRequest>& request) {
+    const std::uint64_t recovery_count = cluster_.get_stage_count(SimulatedCluster::Stage::recovery);
+    const auto is_drained = [&] { return std::ranges::includes(cluster_.get_status().removed_nodes, nodes); };
+    const Duration start_time = simulation_.get_scheduler().get_time();
+    if (!wait_until(is_drained, request)) return false;
+    // The workload may not reach a checkpoint before a node with SIGTERM must leave.
+    const bool is_in_time = request || simulation_.get_scheduler().get_time() - start_time < 24s;
+    if (!has_fault_ && is_in_time && cluster_.get_stage_count(SimulatedCluster::Stage::recovery) != recovery_count)
+      throw std::runtime_error(fmt::format("liveness: the drain of {} has caused a recovery", nodes));
+    // A fault may have left fewer than three machines for the copies.
+    if (!has_fault_) cluster_.get_checker().check_copies_without(nodes);
+    for (const NodeId node : nodes) {
+      cluster_.get_node(node).is_destroyed = true;
+      cluster_.get_machine(node).lose_power();
+    }
+    return wait_for_live_voters();
+  }
+
+  bool lose_machine() {
+    destroy_machines({draw_live_node()});
+    inject_concurrent_fault();
+    return wait_for_live_voters();
+  }
+
+  bool lose_domain() {
+    const auto losses = cluster_.get_status().survivable_losses;
+    if (!losses || losses->failure_domains.empty()) return lose_machine();
+    const std::string domain = losses->failure_domains[random_.draw_integer(losses->failure_domains.size())];
+    std::vector<NodeId> nodes = list_live_nodes();
+    const std::size_t remaining_count =
+        std::erase_if(nodes, [&](NodeId node) { return cluster_.get_node(node).failure_domain != domain; });
+    if (remaining_count < min_live_count) return lose_machine();
+    destroy_machines(nodes);
+    has_fault_ = false;
+    return wait_for_live_voters();
+  }
+
+  /// The nodes keep running, with the membership that has them as voters.
+  bool isolate_minority() {
+    const std::vector<NodeId> live_nodes = list_live_nodes();
+    std::vector<NodeId> nodes{draw_live_node()};
+    if (const NodeId node = draw_live_node(); node != nodes[0] && live_nodes.size() > min_live_count + 1)
+      nodes.push_back(node);
+    cluster_.log(fmt::format("FAULT: the nodes {} are cut off until they are removed", nodes));
+    cut_off_nodes(nodes);
+    std::vector<NodeId> other_nodes = live_nodes;
+    for (const NodeId node : nodes) std::erase(other_nodes, node);
+    const bool is_removed = wait_until([&] { return has_voters(other_nodes); });
+    expect_completion(is_removed, "the removal of the isolated nodes");
+    simulation_.get_network().unblock_links();
+    inject_concurrent_fault();
+    return wait_for_live_voters();
+  }
+
+  FaultInjector& injector_;
+  const std::function<void()>& resume_run_;
+  bool has_fault_ = false;  ///< In the current change.
+};
+
+}  // namespace
+
+bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  MembershipDriver driver(simulation, random, cluster);
+  driver.expect_completion(driver.wait_for_checkpoint() && driver.wait_for_live_voters(), "the start");
+  while (driver.list_live_nodes().size() > min_live_count && !cluster.get_outcome()) {
+    driver.save_old_disks();
+    driver.destroy_machines({driver.draw_live_node()});
+    driver.expect_completion(driver.wait_for_live_voters(), "the removal of a lost node");
+    simulation.run_for(random.draw_duration(1ms, 2s));
+  }
+  if (cluster.get_outcome()) return false;
+  driver.expect_completion(driver.restore_removed_nodes(), "the return of the removed nodes");
+  return true;
+}
+
+std::uint64_t change_membership(Simulation& simulation, Random& random, SimulatedCluster& cluster,
+                                FaultInjector& injector, const std::function<void()>& resume_run) {
+  RandomChanges changes(simulation, random, cluster, injector, resume_run);
+  cluster.get_checker().limit_damage_by_voters();
+  const std::uint64_t step_count = 2 + random.draw_integer(7);
+  for (std::uint64_t index = 0; index < step_count; ++index) {
+    if (!changes.make_change()) return index;
+  }
+  if (changes.wait_for_live_voters())
+    changes.expect_completion(changes.restore_removed_nodes(), "the return of the removed nodes");
+  return step_count;
+}
+
+}  // namespace reprise::simulation

@@ -1,0 +1,19 @@
+// Schedules in which the membership changes.
+#pragma once
+
+#include "simulation/cluster/fault_injector.hpp"
+
+namespace reprise::simulation {
+
+/// Destroys one machine after each new checkpoint, until three are left. The others then return, cut off from those,
+/// with old or empty disks. Throws if the run stalls.
+bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& cluster);
+
+/// Makes a random sequence of joins, drains, resizes, partitions and losses of machines and failure domains, with a
+/// random fault during some of them, and lets the removed nodes return as above. Throws if a step without such a fault
+/// does not complete, or if a drain repeats work. `resume_run` starts all agents after a total outage or a stop.
+/// Returns the number of completed steps.
+std::uint64_t change_membership(Simulation& simulation, Random& random, SimulatedCluster& cluster,
+                                FaultInjector& injector, const std::function<void()>& resume_run);
+
+}  // namespace reprise::simulation
