@@ -110,6 +110,21 @@ void reprise_load_record(const char* path, const reprise_named_field* fields, si
   });
 }
 
+void reprise_load_forcing(const char* path, const reprise_named_field* fields, size_t field_count,
+                          const reprise_partition* tiles, double time, const reprise_forcing_options* options) {
+  call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    const reprise_forcing_options given = options != nullptr ? *options : reprise_forcing_options{};
+    ForcingOptions converted{.max_interval = given.max_interval, .first_index = given.first_index};
+    if (given.time_units != nullptr) converted.time_units = given.time_units;
+    if (given.calendar != nullptr) converted.calendar = given.calendar;
+    if (get_handle(given.indices) != Handle{}) converted.indices = {get_handle(given.indices)};
+    std::vector<NamedField> named_fields = convert_fields(fields, field_count);
+    if (!distribute_attributes({given.attributes, given.attribute_count}, named_fields).empty())
+      throw UsageError("an attribute has no field_name");
+    state.runtime.load_forcing(check_text(path, "path"), named_fields, import_partition(tiles), time, converted, site);
+  });
+}
+
 double reprise_load_attribute(const char* path, const char* name) {
   return call_runtime(__func__, [&](BindingState& state, CallSite site) {
     Attributes attributes = state.runtime.describe_store(check_text(path, "path"), site).attributes;

@@ -46,13 +46,33 @@ subroutine reprise_add_to_mean(mean, field, tiles, duration)
   call c_add_to_mean(mean, field, tiles%c_partition, duration)
 end subroutine
 
-! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition. With `record`, it reads
+! Blocks, and reads an array of reprise_named_field from a Zarr store or a NetCDF file. With `record`, it reads
 ! that index, from 1, of the store's leading dimension, which is the last in Fortran order and which the fields lack.
 subroutine reprise_load_fields(path, fields, record)
   character(*, c_char), intent(in) :: path
   type(*), intent(in) :: fields(..)
   integer(c_int), intent(in), optional :: record
   call c_load_fields(path, fields, record)
+end subroutine
+
+! Assigns to each of an array of reprise_named_field the variable of its name at `time`, interpolated between the records
+! of the NetCDF files or Zarr stores that the shell pattern `path` matches. The fields were created with `tiles`.
+! `indices` has 64-bit integers: each element's index in a record, from 1, or 0 for a missing value. Does not block.
+subroutine reprise_load_forcing(path, fields, tiles, time, attributes, time_units, calendar, max_interval, indices)
+  character(*, c_char), intent(in) :: path
+  type(*), intent(in) :: fields(..)
+  type(reprise_partition), intent(in) :: tiles
+  real(c_double), intent(in) :: time
+  type(*), intent(in), optional :: attributes(..)
+  character(*, c_char), intent(in), optional :: time_units, calendar
+  real(c_double), intent(in), optional :: max_interval
+  type(reprise_field), intent(in), optional :: indices
+  character(256, c_char) :: units_text, calendar_text
+  units_text = ''
+  calendar_text = ''
+  if (present(time_units)) units_text = time_units
+  if (present(calendar)) calendar_text = calendar
+  call c_load_forcing(path, fields, tiles%c_partition, time, attributes, units_text, calendar_text, max_interval, indices)
 end subroutine
 
 ! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.

@@ -131,6 +131,27 @@ void reprise_fortran_load_fields(Descriptor path, Descriptor fields, const int* 
   });
 }
 
+void reprise_fortran_load_forcing(Descriptor path, Descriptor fields, const reprise_partition* tiles, double time,
+                                  Descriptor attributes, Descriptor time_units, Descriptor calendar,
+                                  const double* max_interval, const reprise_field* indices) {
+  report_errors("reprise_load_forcing", [&] {
+    ArrayPacker packer;
+    Converter converter;
+    const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
+    const auto converted =
+        converter.convert_attributes(get_elements<FortranAttribute>(packer, attributes, "attributes"));
+    const reprise_forcing_options options{converter.convert_argument(time_units),
+                                          converter.convert_argument(calendar),
+                                          max_interval != nullptr ? *max_interval : 0,
+                                          indices != nullptr ? *indices : reprise_field{},
+                                          1,
+                                          converted.data(),
+                                          converted.size()};
+    reprise_load_forcing(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size(),
+                         tiles, time, &options);
+  });
+}
+
 double reprise_fortran_load_attribute(Descriptor path, Descriptor name) {
   Converter converter;
   return reprise_load_attribute(converter.convert_text(get_trimmed_text(*path)),

@@ -75,6 +75,18 @@ interface
     integer(c_int), intent(in), optional :: record
   end subroutine
 
+  subroutine c_load_forcing(path, fields, tiles, time, attributes, time_units, calendar, max_interval, indices) &
+    bind(c, name='reprise_fortran_load_forcing')
+    import
+    character(*, c_char), intent(in) :: path, time_units, calendar
+    type(*), intent(in) :: fields(..)
+    type(c_ptr), value :: tiles
+    real(c_double), value :: time
+    type(*), intent(in), optional :: attributes(..)
+    real(c_double), intent(in), optional :: max_interval
+    type(reprise_field), intent(in), optional :: indices
+  end subroutine
+
   ! Blocks, and returns a numeric attribute of a Zarr store.
   real(c_double) function reprise_load_attribute(path, name) bind(c, name='reprise_fortran_load_attribute')
     import

@@ -18,7 +18,7 @@ module reprise
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
   public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
-  public :: reprise_append_fields, reprise_create_mean, reprise_add_to_mean
+  public :: reprise_append_fields, reprise_create_mean, reprise_add_to_mean, reprise_load_forcing
   public :: reprise_task_procedure, reprise_define_task, reprise_define_splittable_task, reprise_launch
   public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
   public :: reprise_get_point, reprise_get_strip, reprise_get_staging_path, reprise_set_result, reprise_fail_task

@@ -249,6 +249,16 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
              double duration) { runtime.add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site); }),
       "mean"_a, "field"_a, "tiles"_a, "duration"_a,
       "Adds the values that field has had for duration to mean. Both were created with tiles.");
+  type.def("_load_forcing",
+           wrap_call<const std::string&, Fields, const Partition&, double, const std::string&, const std::string&,
+                     double, const std::optional<PythonField>&>(
+               [](Runtime& runtime, CallSite site, const std::string& path, Fields fields, const Partition& tiles,
+                  double time, const std::string& time_units, const std::string& calendar, double max_interval,
+                  const std::optional<PythonField>& indices) {
+                 ForcingOptions options{time_units, calendar, max_interval};
+                 if (indices) options.indices = {indices->handle};
+                 runtime.load_forcing(path, fields, tiles, time, options, site);
+               }));
   type.def("_load_fields",
            wrap_call<const std::string&, Fields>([](Runtime& runtime, CallSite site, const auto&... arguments) {
              return runtime.load_fields(arguments..., site);

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -51,6 +52,34 @@ struct HistoryOptions {
   bool is_single_precision = false;     ///< Stores the record's fields of double precision in single precision.
   std::vector<NamedField> constants{};  ///< Arrays without a time dimension, such as a mesh. They are stored once.
   Attributes attributes{};              ///< Of the store. Those of its first record stay.
+};
+
+/// The optional arguments of Runtime::load_forcing.
+struct ForcingOptions {
+  std::string time_units = "seconds since 1970-01-01";  ///< Of the model's time, as the CF conventions write them.
+  std::string calendar{};                               ///< Of the model. The default is that of the files.
+  /// Records that are further apart enclose a gap. The default is 1.5 times their median distance.
+  double max_interval = 0;
+  /// For each element, its row-major index in a record, or a number below `first_index` for a missing value. By
+  /// default, a field has the shape of a record.
+  std::optional<Field<std::int64_t>> indices{};
+  std::int64_t first_index = 0;  ///< From which `indices` count.
+};
+
+/// A dimension of a forcing variable, other than that of time.
+struct ForcingAxis {
+  std::string name;
+  std::size_t length = 0;
+  std::vector<double> coordinates;  ///< Empty if the file has no variable of that name.
+  std::string units;                ///< Of the coordinates.
+};
+
+/// A forcing variable, with the units and the axes of its first file.
+struct ForcingDescription {
+  double first_time = 0;
+  double last_time = 0;
+  std::string units;
+  std::vector<ForcingAxis> axes;  ///< The last varies fastest.
 };
 
 struct StoreDescription {

@@ -163,6 +163,20 @@ typedef struct reprise_history_options {
   size_t attribute_count;
 } reprise_history_options;
 
+/// All members may be zero.
+typedef struct reprise_forcing_options {
+  const char* time_units;  ///< Of the model's time. The default is "seconds since 1970-01-01".
+  const char* calendar;    ///< Of the model. The default is that of the files.
+  double
+      max_interval;  ///< Records that are further apart enclose a gap. The default is 1.5 times their median distance.
+  /// 64-bit integers: each element's row-major index in a record, from `first_index`. A smaller one gives a missing
+  /// value.
+  reprise_field indices;
+  int64_t first_index;
+  const reprise_attribute* attributes;  ///< "_FillValue" and "units" of the fields.
+  size_t attribute_count;
+} reprise_forcing_options;
+
 typedef struct reprise_statistics {
   uint64_t tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count;
 } reprise_statistics;
@@ -215,10 +229,14 @@ void reprise_append_fields(const char* path, const reprise_named_field* fields, 
 reprise_field reprise_create_mean(const char* name, const reprise_partition* tiles, size_t component_count);
 /// Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`.
 void reprise_add_to_mean(reprise_field mean, reprise_field field, const reprise_partition* tiles, double duration);
-/// Blocks, and reads `fields` from a Zarr store under any partition.
+/// Blocks, and reads `fields` from a Zarr store or a NetCDF file under any partition.
 void reprise_load_fields(const char* path, const reprise_named_field* fields, size_t field_count);
 /// The same for the index `record`, from 0, of the leading dimension of each array. The fields lack that dimension.
 void reprise_load_record(const char* path, const reprise_named_field* fields, size_t field_count, int64_t record);
+/// Assigns to each field the variable of its name at `time`, interpolated between the records of the NetCDF files or
+/// Zarr stores that the shell pattern `path` matches. The fields were created with `tiles`. `options` may be null.
+void reprise_load_forcing(const char* path, const reprise_named_field* fields, size_t field_count,
+                          const reprise_partition* tiles, double time, const reprise_forcing_options* options);
 /// Blocks, and returns a numeric attribute of a Zarr store.
 double reprise_load_attribute(const char* path, const char* name);
 

@@ -130,12 +130,20 @@ class Runtime {
                    CallSite site = CallSite::get_current()) {
     add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site);
   }
-  /// Blocks, reads the fields from a Zarr store under any partition, and returns the store's attributes.
+  /// Blocks, reads the fields from a Zarr store or a NetCDF file under any partition, and returns the store's
+  /// attributes.
   Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                          CallSite site = CallSite::get_current());
   /// The same for the index `record`, from 0, of the leading dimension of each array. The fields lack that dimension.
   Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields, std::int64_t record,
                          CallSite site = CallSite::get_current());
+  /// Assigns to each field the variable of its name at `time`, interpolated between the records of the NetCDF files or
+  /// Zarr stores that the shell pattern `path` matches. The fields were created with `tiles`. Does not block.
+  void load_forcing(std::string_view path, const std::vector<NamedField>& named_fields, const Partition& tiles,
+                    double time, const ForcingOptions& options = {}, CallSite site = CallSite::get_current());
+  /// Blocks, and returns the times and the coordinates that load_forcing() finds for `variable`.
+  ForcingDescription describe_forcing(std::string_view path, std::string_view variable,
+                                      const ForcingOptions& options = {}, CallSite site = CallSite::get_current());
   /// Blocks.
   StoreDescription describe_store(std::string_view path, CallSite site = CallSite::get_current());
 

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "encoding/scalars.hpp"
@@ -13,15 +16,6 @@ namespace reprise::cf {
 namespace {
 
 using nlohmann::json;
-
-/// Returns the number in the attribute `name`, which may be text or a list of one number, or NaN if it has none.
-double get_number_attribute(const Attributes& attributes, const char* name, double default_value) {
-  if (!attributes.contains(name)) return default_value;
-  nlohmann::json value = std::visit([](const auto& content) { return nlohmann::json(content); }, attributes.at(name));
-  if (value.is_string()) value = nlohmann::json::parse(value.get<std::string>(), nullptr, false);
-  const nlohmann::json& number = value.is_array() && value.size() == 1 ? value.front() : value;
-  return number.is_number() ? number.get<double>() : std::nan("");
-}
 
 /// NetCDF files often have single-precision attributes, so numbers with one such rounding match. They must differ by at
 /// most `tolerance`, or be that rounding and its shortest decimal.
@@ -66,7 +60,58 @@ void add_missing_value(Encoding& encoding, const std::string& data_type, const c
   }
 }
 
+template <class T>
+double load_number(const char* bytes, bool is_big_endian) {
+  std::array<char, sizeof(T)> copy{};
+  is_big_endian ? std::reverse_copy(bytes, bytes + sizeof(T), copy.begin())
+                : std::copy_n(bytes, sizeof(T), copy.begin());
+  return static_cast<double>(std::bit_cast<T>(copy));
+}
+
+/// Returns null unless `data_type` is an integer, or a floating-point number of single or double precision.
+auto find_number_loader(const std::string& data_type) {
+  static const auto& loaders = *new std::map<std::string, double (*)(const char*, bool)>{
+      {"b1", load_number<std::uint8_t>},  {"u1", load_number<std::uint8_t>},  {"u2", load_number<std::uint16_t>},
+      {"u4", load_number<std::uint32_t>}, {"u8", load_number<std::uint64_t>}, {"i1", load_number<std::int8_t>},
+      {"i2", load_number<std::int16_t>},  {"i4", load_number<std::int32_t>},  {"i8", load_number<std::int64_t>},
+      {"f4", load_number<float>},         {"f8", load_number<double>}};  // Tasks may outlive static objects.
+  const auto loader = loaders.find(data_type.substr(1));
+  return loader != loaders.end() ? loader->second : nullptr;
+}
+
 }  // namespace
+
+double get_number_attribute(const Attributes& attributes, const char* name, double default_value) {
+  if (!attributes.contains(name)) return default_value;
+  nlohmann::json value = std::visit([](const auto& content) { return nlohmann::json(content); }, attributes.at(name));
+  if (value.is_string()) value = nlohmann::json::parse(value.get<std::string>(), nullptr, false);
+  const nlohmann::json& number = value.is_array() && value.size() == 1 ? value.front() : value;
+  return number.is_number() ? number.get<double>() : std::nan("");
+}
+
+Packing parse_packing(std::string_view name, const std::string& data_type, const Attributes& attributes) {
+  if (find_number_loader(data_type) == nullptr) {
+    throw Error(fmt::format("\"{}\" has the type {}, expected integers, or real numbers of single or double precision",
+                            name, data_type));
+  }
+  const Packing packing{get_number_attribute(attributes, "scale_factor", 1),
+                        get_number_attribute(attributes, "add_offset", 0)};
+  if (!std::isfinite(packing.scale_factor) || !std::isfinite(packing.add_offset))
+    throw Error(fmt::format("the scale_factor or the add_offset of \"{}\" is not one finite number", name));
+  return packing;
+}
+
+void decode_numbers(std::string_view scalars, const Encoding& encoding, Packing packing, std::span<double> numbers) {
+  const auto load = find_number_loader(encoding.decoded_type);
+  const std::size_t size = get_scalar_size(encoding.decoded_type);
+  for (std::size_t index = 0; index < numbers.size(); ++index) {
+    const std::string_view scalar = scalars.substr(index * size, size);
+    numbers[index] =
+        std::ranges::count(encoding.missing_values, scalar) != 0
+            ? std::nan("")
+            : load(scalar.data(), encoding.decoded_type[0] == '>') * packing.scale_factor + packing.add_offset;
+  }
+}
 
 Encoding parse_encoding(const std::string& data_type, const json& attributes) {
   Encoding encoding{decode_signedness(data_type, attributes.value("_Unsigned", json()))};

@@ -23,6 +23,19 @@ Encoding parse_encoding(const std::string& data_type, const nlohmann::json& attr
 void replace_missing_values(std::span<char> scalars, std::span<const std::string> missing_values,
                             std::string_view marker);
 
+/// Returns the number in the attribute `name`, which may be text or a list of one number, or NaN if it has none.
+double get_number_attribute(const Attributes& attributes, const char* name, double default_value);
+
+struct Packing {
+  double scale_factor = 1;
+  double add_offset = 0;
+};
+
+/// Throws unless decode_numbers() accepts the `data_type` and the packing of the variable `name`.
+Packing parse_packing(std::string_view name, const std::string& data_type, const Attributes& attributes);
+/// Unpacks the stored `scalars`, of `encoding.decoded_type`, into as many `numbers`. Missing values become NaN.
+void decode_numbers(std::string_view scalars, const Encoding& encoding, Packing packing, std::span<double> numbers);
+
 [[nodiscard]] bool is_packed(const Attributes& attributes);
 /// Throws unless the numbers of the variable `name` unpack to the same values with `stored` and `declared`. Without
 /// `should_compare_values`, it only requires that `declared` has each packing attribute of `stored`.

@@ -14,6 +14,8 @@
 namespace reprise::cf {
 namespace {
 
+// The static tables of this file are never destroyed, because tasks may still run during exit().
+
 constexpr double seconds_per_day = 86400;
 
 struct Date {
@@ -61,7 +63,7 @@ Date find_date(std::int64_t day, Calendar calendar) {
 }
 
 double parse_unit(const std::string& name, std::string_view units) {
-  static const std::map<std::string, double> lengths{
+  static const auto& lengths = *new std::map<std::string, double>{
       {"nanosecond", 1e-9}, {"microsecond", 1e-6}, {"millisecond", 1e-3}, {"second", 1}, {"sec", 1},     {"minute", 60},
       {"min", 60},          {"hour", 3600},        {"hr", 3600},          {"h", 3600},   {"day", 86400}, {"d", 86400}};
   if (name == "s") return 1;
@@ -75,7 +77,7 @@ double parse_unit(const std::string& name, std::string_view units) {
 
 Calendar parse_calendar(std::string_view name) {
   using enum Calendar;
-  static const std::map<std::string, Calendar> calendars{
+  static const auto& calendars = *new std::map<std::string, Calendar>{
       {"standard", standard}, {"gregorian", standard}, {"proleptic_gregorian", proleptic_gregorian},
       {"julian", julian},     {"noleap", no_leap},     {"365_day", no_leap},
       {"all_leap", all_leap}, {"366_day", all_leap},   {"360_day", days_360}};
@@ -91,9 +93,9 @@ bool have_same_days(Calendar left, Calendar right) {
 }
 
 TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(calendar) {
-  static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,4})-(\d\d?)-(\d\d?))"
-                                  R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d{0,15}))?)?)?)?)"
-                                  R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
+  static const auto& pattern = *new std::regex(R"( *([a-z]+) +since +(\d{1,4})-(\d\d?)-(\d\d?))"
+                                               R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d{0,15}))?)?)?)?)"
+                                               R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
   const std::string text = convert_to_lowercase(units);
   std::smatch match;
   if (text.size() > 100 || !std::regex_match(text, match, pattern))

@@ -56,6 +56,8 @@ class Frontend : public Stream {
 
   bool has_loaded_store = false;                      ///< Since the last save_fields.
   std::shared_ptr<StagedConstants> staged_constants;  ///< Of append_fields. Null before its first call.
+  static inline std::atomic<std::uint64_t> instance_count = 0;
+  const std::uint64_t serial_number = ++instance_count;  ///< Among the runtimes of this process.
   /// Like IssueState::next_position. This node's tasks before it have finished.
   static inline std::atomic<std::uint64_t> finished_position = 0;
   static inline std::atomic<bool> is_in_backend = false;       ///< The issuing thread is in call_backend().

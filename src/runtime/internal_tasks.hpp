@@ -12,6 +12,13 @@ constexpr TaskType define_internal_task(std::string_view name, void (*function)(
           true};
 }
 
+/// For a task of the runtime that counts as one of the program: it may get interiors, and its files are inputs.
+constexpr TaskType define_counted_task(std::string_view name, void (*function)(const TaskContext&)) {
+  TaskType task = define_internal_task(name, function);
+  task.is_internal = false;
+  return task;
+}
+
 /// Call it once the registry has created or destroyed an entry. Those calls determine which keys are equal, so their
 /// order is part of the digest.
 inline void record_registry_change(detail::Frontend& frontend, std::uint64_t hash) {

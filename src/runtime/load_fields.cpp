@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 #include <iterator>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -53,6 +55,16 @@ struct Replacement {
   static auto get_fields(auto& self) { return std::tie(self.missing_values, self.marker); }
 };
 
+/// How the integers of an array become the floating-point numbers of its field.
+struct Unpacking : cf::Encoding {
+  std::uint64_t scale_factor_bits = 0;
+  std::uint64_t add_offset_bits = 0;
+  std::string marker;  ///< The bytes of a missing value in the field, which also tell its precision.
+  static auto get_fields(auto& self) {
+    return std::tie(self.decoded_type, self.missing_values, self.scale_factor_bits, self.add_offset_bits, self.marker);
+  }
+};
+
 }  // namespace storage
 
 namespace {
@@ -66,6 +78,8 @@ constexpr Placement coordinator_placement{0, 1};
 constexpr const char* stamps_key = "stamps";
 /// The entry of the metadata in LoadArguments with the decimal index of the record. Absent for a whole array.
 constexpr const char* record_key = "record";
+/// Likewise, with the encoded Unpacking.
+constexpr const char* unpacking_key = "unpacking";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -82,7 +96,7 @@ struct DifferentChunk {};
 
 ChunkStamp read_chunk_stamp(const Path& store, const std::string& name) {
   struct stat status {};
-  stat((store / name).c_str(), &status);
+  stat(zarr::get_chunk_path(store, name).c_str(), &status);
   return {detail::hash_name(name), status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
 
@@ -127,7 +141,8 @@ zarr::Array parse_loaded_array(const LoadArguments& arguments) {
   return record == metadata.end() ? array : zarr::select_record(array, std::stoll(record->second));
 }
 
-/// The arguments are the LoadArguments of each array. Returns the stamps of their records, and lists no directory.
+/// The arguments are the LoadArguments of each array. Returns the stamps of the files that they read, and lists no
+/// directory.
 void list_record_stamps(const TaskContext& context) {
   std::vector<std::string> lists;
   for (const LoadArguments& load :
@@ -135,12 +150,11 @@ void list_record_stamps(const TaskContext& context) {
     const Path store = load.path;
     lists.push_back(encode_chunk_stamps(store, [&] {
       const zarr::Array array = parse_loaded_array(load);
-      std::vector<std::string> chunk_names;
-      for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
-        const std::string name = array.get_chunk_name(chunk);
-        if (zarr::check_existence(store / name)) chunk_names.push_back(name);
-      }
-      return chunk_names;
+      std::set<std::string> names;
+      for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) names.insert(array.get_chunk_name(chunk));
+      std::erase_if(names,
+                    [&](const std::string& name) { return !zarr::check_existence(zarr::get_chunk_path(store, name)); });
+      return std::vector(names.begin(), names.end());
     }));
   }
   set_encoded_result(context, lists);
@@ -166,24 +180,43 @@ void read_record_view(const TaskContext& context) {
   set_encoded_result(context, read_view(arguments.path, arguments.record));
 }
 
+void read_packed_piece(const zarr::Array& array, const zarr::Box& box, const storage::Unpacking& unpacking,
+                       std::span<std::byte> destination, const zarr::ChunkSource& open_file) {
+  const std::size_t size = unpacking.marker.size();
+  std::vector<double> numbers(destination.size() / size);
+  std::string scalars(numbers.size() * array.get_scalar_size(), '\0');
+  zarr::read_piece(array, box, std::as_writable_bytes(std::span(scalars)), open_file);
+  cf::decode_numbers(
+      scalars, unpacking,
+      {std::bit_cast<double>(unpacking.scale_factor_bits), std::bit_cast<double>(unpacking.add_offset_bits)}, numbers);
+  for (std::size_t index = 0; index < numbers.size(); ++index) {
+    if (std::isnan(numbers[index])) {
+      std::memcpy(&destination[index * size], unpacking.marker.data(), size);
+    } else if (size == sizeof(float)) {
+      detail::store_value(&destination[index * size], static_cast<float>(numbers[index]));
+    } else {
+      detail::store_value(&destination[index * size], numbers[index]);
+    }
+  }
+}
+
 /// Returns 0 if this node does not see the same chunks as node 0.
 void load_piece(const TaskContext& context) {
   auto arguments = storage::decode<LoadArguments>(view_elements(context.get_arguments()));
   const Path path = arguments.path;
   const auto stamp_bytes = arguments.view.metadata.extract(stamps_key);
   const auto stamps = detail::decode_result<std::vector<ChunkStamp>>(stamp_bytes ? stamp_bytes.mapped() : "");
-  const auto read_chunk = [&](const std::string& name) -> std::optional<std::string> {
+  const auto open_file = [&](const std::string& name) {
     if (stamps == std::vector{ChunkStamp{unlisted_hash}}) throw DifferentChunk{};
     const ChunkStamp stamp = read_chunk_stamp(path, name);
     const auto expected = std::ranges::lower_bound(stamps, stamp.name_hash, {}, &ChunkStamp::name_hash);
     const bool is_listed = expected != stamps.end() && expected->name_hash == stamp.name_hash;
     if (stamp_bytes && stamp != (is_listed ? *expected : ChunkStamp{stamp.name_hash})) throw DifferentChunk{};
     try {
-      if (stamp.size == 0 && !zarr::check_existence(path / name)) return std::nullopt;
-      return read_file(get_system_disk(), path / name);
+      return zarr::open_chunk_file(path, name);
     } catch (const std::exception& error) {
       if (stamp_bytes) throw DifferentChunk{};
-      throw Error(fmt::format("the chunk {} cannot be read: {}", name, error.what()));
+      throw Error(error.what());
     }
   };
   std::uint32_t is_loaded = 0;
@@ -191,14 +224,20 @@ void load_piece(const TaskContext& context) {
                               context.views[0].size * context.access_types[0].element.size);
   try {
     zarr::Array array = parse_loaded_array(arguments);
-    array.component_count = context.access_types[0].element.size / array.get_scalar_size();
-    if (std::error_code ignored; !exists(path / array.name, ignored)) throw DifferentChunk{};
+    std::optional<storage::Unpacking> unpacking;
+    if (const auto entry = arguments.view.metadata.find(unpacking_key); entry != arguments.view.metadata.end())
+      unpacking = storage::decode<storage::Unpacking>(entry->second);
+    array.component_count =
+        context.access_types[0].element.size / (unpacking ? unpacking->marker.size() : array.get_scalar_size());
+    if (std::error_code ignored; !exists(array.format == zarr::Format::netcdf ? path : path / array.name, ignored))
+      throw DifferentChunk{};
     const std::size_t piece = arguments.first_piece + context.point;
     if (arguments.view.is_legacy()) {
-      zarr::read_range(array, piece * arguments.scalars_per_piece, destination, read_chunk);
+      zarr::read_range(array, piece * arguments.scalars_per_piece, destination, open_file);
     } else {
-      const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
-      zarr::read_piece(array, layout.get_box(piece), destination, read_chunk);
+      const zarr::Box box = zarr::PieceLayout(array, arguments.scalars_per_piece).get_box(piece);
+      unpacking ? read_packed_piece(array, box, *unpacking, destination, open_file)
+                : zarr::read_piece(array, box, destination, open_file);
     }
     is_loaded = 1;
   } catch (const DifferentChunk&) {  // Node 0 loads the piece.
@@ -273,22 +312,16 @@ bool has_compatible_type(const zarr::Array& array, const zarr::Array& expected) 
   return array.data_type == expected.data_type || (are_bytes && (expected.is_untyped || array.data_type == "|b1"));
 }
 
-std::string get_text_attribute(const zarr::Array& array, const char* name) {
-  const auto entry = array.attributes.find(name);
-  const auto* text = entry != array.attributes.end() ? std::get_if<std::string>(&entry->second) : nullptr;
-  return text != nullptr ? *text : "";
-}
-
 /// Throws Error if both arrays of bytes describe their elements, and differ in the types or in a member's offset.
 void check_element_description(const zarr::Array& array, const zarr::Array& expected) {
-  const std::string type = get_text_attribute(array, zarr::element_type_attribute);
-  const std::string expected_type = get_text_attribute(expected, zarr::element_type_attribute);
+  const std::string type = array.get_text_attribute(zarr::element_type_attribute);
+  const std::string expected_type = expected.get_text_attribute(zarr::element_type_attribute);
   const auto is_raw = [](const std::string& text) { return text.empty() || text == "|u1"; };
   if (array.data_type != "|u1" || is_raw(type) || is_raw(expected_type)) return;
   if (type != expected_type)
     throw Error(fmt::format("\"{}\" has the type {}, but the field has {}", array.name, type, expected_type));
   const auto list_members = [](const zarr::Array& described) {
-    std::istringstream words(get_text_attribute(described, zarr::member_names_attribute));
+    std::istringstream words(described.get_text_attribute(zarr::member_names_attribute));
     return std::set<std::string>(std::istream_iterator<std::string>(words), {});
   };
   const auto get_name = [](const std::string& member) { return member.substr(0, member.rfind('@')); };
@@ -314,6 +347,7 @@ void check_element_description(const zarr::Array& array, const zarr::Array& expe
 struct MatchedArray {
   zarr::Array array;
   Replacement replacement;
+  std::optional<storage::Unpacking> unpacking{};
 };
 
 /// Returns the subject of an error about the shape of `array`.
@@ -327,7 +361,7 @@ std::string format_array_name(const zarr::Array& array) {
 /// Throws Error if the records of `arrays` are along dimensions of different names.
 void check_record_dimensions(const std::vector<MatchedArray>& arrays) {
   const zarr::Array* first = nullptr;
-  for (const auto& [array, replacement] : arrays) {
+  for (const auto& [array, replacement, unpacking] : arrays) {
     if (array.record->dimension.empty()) continue;
     if (first == nullptr) first = &array;
     if (array.record->dimension == first->record->dimension) continue;
@@ -336,17 +370,24 @@ void check_record_dimensions(const std::vector<MatchedArray>& arrays) {
   }
 }
 
+/// Returns nothing unless `array` has packed integers, and the field that `expected` describes has unpacked numbers.
+std::optional<storage::Unpacking> plan_unpacking(zarr::Array array, const zarr::Array& expected) {
+  if (!cf::is_packed(array.attributes) || cf::is_packed(expected.attributes) || array.is_writer_unknown ||
+      (array.data_type[1] != 'i' && array.data_type[1] != 'u') ||
+      (expected.data_type != "<f4" && expected.data_type != "<f8"))
+    return std::nullopt;
+  if (!array.is_foreign) zarr::add_implicit_missing_values(array);
+  const cf::Packing packing = cf::parse_packing(array.name, array.data_type, array.attributes);
+  return storage::Unpacking{array.encoding, std::bit_cast<std::uint64_t>(packing.scale_factor),
+                            std::bit_cast<std::uint64_t>(packing.add_offset),
+                            zarr::find_missing_marker(expected).value()};
+}
+
 /// Returns the array of `store` for `field`, or its `record`. Throws Error unless it has the field's type and shape.
 MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field,
                          std::optional<std::int64_t> record, bool is_legacy) {
   zarr::Array expected = describe_field(frontend, field);
-  const auto entry = std::ranges::find(store.arrays, field.name, &zarr::Array::name);
-  if (entry == store.arrays.end()) {
-    std::vector<std::string> names(store.arrays.size());
-    std::ranges::transform(store.arrays, names.begin(), &zarr::Array::name);
-    throw Error(fmt::format("it has no array \"{}\", only [{}]", field.name, fmt::join(names, ", ")));
-  }
-  zarr::Array array = *entry;
+  zarr::Array array = zarr::get_array(store, field.name);
   zarr::check_readable(array);
   if (record) {
     array = zarr::select_record(array, *record);
@@ -361,7 +402,8 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   if (array.is_writer_unknown && array.encoding.decoded_type != array.data_type) refuse_unknown_writer(array);
   if (array.is_foreign) array.data_type = array.encoding.decoded_type;
   check_element_description(array, expected);
-  if (!has_compatible_type(array, expected)) {
+  const auto unpacking = is_legacy ? std::nullopt : plan_unpacking(array, expected);
+  if (!unpacking && !has_compatible_type(array, expected)) {
     throw Error(
         fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
   }
@@ -380,7 +422,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("{} has the dimensions ({}), but the field has ({})", format_array_name(array),
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
-  if (array.is_foreign || cf::is_packed(array.attributes))
+  if (!unpacking && (array.is_foreign || cf::is_packed(array.attributes)))
     cf::check_packing(field.name, array.attributes, field.attributes, !is_legacy);
   std::vector<ElementRange> ranges = field.order;
   std::erase_if(ranges, [](ElementRange range) { return range.begin == range.end; });
@@ -391,6 +433,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
   }
   array.component_count = expected.component_count;
+  if (unpacking) return {array, {}, unpacking};
   array.encoding.is_nan_missing &= field.attributes.contains("_FillValue");
   if (array.encoding.missing_values.empty() && !array.encoding.is_nan_missing) return {array, {}};
   Replacement replacement{array.encoding.missing_values, zarr::find_missing_marker(expected).value_or("")};
@@ -505,12 +548,16 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
   std::vector<std::string> names{std::string(path)};
   for (const NamedField& field : fields) {
     arguments.push_back(create_load_arguments(path, view, field.name, record));
+    if (const auto& unpacking = arrays[arguments.size() - 1].unpacking)
+      arguments.back().view.metadata[unpacking_key] = storage::encode(*unpacking);
     names.push_back(field.name);
   }
   std::vector<std::string> stamps;
   if (!view.is_legacy()) {
-    stamps = fetch_result<std::vector<std::string>>(runtime, record ? record_stamp_task : stamp_task,
-                                                    record ? storage::encode(arguments) : storage::encode(names), site);
+    const bool is_listed = !record && (arrays.empty() || arrays.front().array.format != zarr::Format::netcdf);
+    stamps =
+        fetch_result<std::vector<std::string>>(runtime, is_listed ? stamp_task : record_stamp_task,
+                                               is_listed ? storage::encode(names) : storage::encode(arguments), site);
   }
   std::vector<ArrayLoad> loads;
   for (std::size_t index = 0; index < fields.size(); ++index) {

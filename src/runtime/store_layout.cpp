@@ -36,6 +36,26 @@ void call_with_store_errors(std::string_view call, CallSite site, std::string_vi
   }
 }
 
+const FieldEntry& get_field_of_partition(const Registry& registry, Handle field, const Partition& tiles) {
+  const std::uint32_t key = registry.find_field_key(field);
+  if (key == 0) throw Error("a field was destroyed or never created");
+  const FieldEntry& entry = registry.get_field(key);
+  bool has_same_tiles =
+      entry.get_tile_count() == tiles.get_tile_count() &&
+      entry.ghost_layout == (tiles.has_ghost_cells() ? registry.find_layout(tiles.get_padded_tiles().handle) : nullptr);
+  for (std::size_t tile = 0; tile < entry.offsets.size() && has_same_tiles && !entry.ghost_layout; ++tile)
+    has_same_tiles = entry.offsets[tile] == tiles.get_offset(tile);
+  if (has_same_tiles) return entry;
+  throw Error(fmt::format("field \"{}\" was not created with the partition of the argument tiles", entry.name));
+}
+
+std::vector<std::size_t> get_grid_shape(const FieldEntry& field) {
+  std::vector<std::size_t> shape;
+  if (!field.ghost_layout) return shape;
+  for (const GridAxis& axis : field.ghost_layout->get_axes()) shape.insert(shape.begin(), axis.cell_count);
+  return shape;
+}
+
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
   for (NamedField& field : fields) {
     const std::uint32_t key = frontend.registry.find_field_key(field.field);

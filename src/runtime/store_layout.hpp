@@ -1,4 +1,4 @@
-// What save_fields, append_fields and load_fields have in common: the arrays of fields, and the subsets of their
+// What the calls for stores have in common: the arrays of fields, and the subsets of their
 // pieces.
 #pragma once
 
@@ -13,6 +13,15 @@ namespace reprise {
 /// Calls `body`, and prefixes the message of its Error with the call, its site and `path`.
 void call_with_store_errors(std::string_view call, CallSite site, std::string_view path,
                             const std::function<void()>& body);
+
+/// Throws Error unless `field` is live and was created with `tiles`.
+const FieldEntry& get_field_of_partition(const Registry& registry, Handle field, const Partition& tiles);
+/// The list that gives each point the memory of its tile, without a copy and without ghost cells.
+inline SubsetList get_owned_cells(const Partition& tiles) {
+  return tiles.has_ghost_cells() ? tiles.get_interiors() : tiles.get_tiles();
+}
+/// Returns the row-major shape of a field on a grid, and otherwise an empty one.
+std::vector<std::size_t> get_grid_shape(const FieldEntry& field);
 
 /// Gives each field of a grid that has no order the order of the whole grid, and its shape unless it has one.
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields);

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "data/names.hpp"
-#include "runtime/internal_tasks.hpp"
+#include "runtime/store_layout.hpp"
 
 namespace reprise {
 namespace {
@@ -38,13 +38,6 @@ void add_weighted_values(const TaskContext& context) {
 void clear_sums(const TaskContext& context) {
   std::fill_n(static_cast<char*>(context.views[0].data), context.views[0].size * context.access_types[0].element.size,
               0);
-}
-
-/// These count as the program's tasks, since only those get interiors.
-constexpr TaskType define_counted_task(std::string_view name, void (*function)(const TaskContext&)) {
-  TaskType task = define_internal_task(name, function);
-  task.is_internal = false;
-  return task;
 }
 
 constexpr TaskType add_doubles_task = define_counted_task("add_to_mean", add_weighted_values<double>);
@@ -106,12 +99,12 @@ void Runtime::add_to_dynamic_mean(Handle mean, Handle field, const Partition& ti
     refuse(fmt::format("an element of the field is {}, expected {} floating-point numbers", format_element_type(type),
                        mean_type.size / sizeof(double)));
   }
-  for (const Handle handle : {mean, field}) {
-    const FieldEntry& entry = registry.get_field(registry.find_field_key(handle));
-    if (entry.offsets != tiles.offsets_ || entry.ghost_layout != registry.find_layout(tiles.padded_list_.handle))
-      refuse(fmt::format("field \"{}\" was not created with the partition of the argument tiles", entry.name));
+  try {
+    for (const Handle handle : {mean, field}) get_field_of_partition(registry, handle, tiles);
+  } catch (const Error& error) {
+    refuse(error.what());
   }
-  const Handle list = (tiles.has_ghost_cells() ? tiles.get_interiors() : tiles.get_tiles()).handle;
+  const Handle list = get_owned_cells(tiles).handle;
   const std::array accesses{DynamicAccess{mean, list, Privilege::read_write},
                             DynamicAccess{field, list, Privilege::read}};
   const auto arguments = std::as_bytes(std::span(&duration, 1));

@@ -12,6 +12,7 @@
 #include "history/history_store.hpp"
 #include "reprise/error.hpp"
 #include "zarr/chunk_writer.hpp"
+#include "zarr/other_formats.hpp"
 #include "zarr/store_files.hpp"
 #include "zarr/zarr_format.hpp"
 
@@ -21,14 +22,12 @@ namespace {
 using history::format_document;
 using nlohmann::json;
 
-constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
 constexpr const char* fill_value_attribute = "_FillValue";
 /// After an array's name, the entry of MetadataFiles with the result of find_undeclared_chunk_key().
 constexpr const char* undeclared_key_suffix = "/undeclared-chunk-key";
 /// Likewise, with the reason why the array's files cannot be read.
 constexpr const char* defect_suffix = "/defect";
 constexpr const char* own_writer = "save_fields";
-constexpr const char* other_writer = "other";
 constexpr const char* unknown_writer = "unknown";
 /// A chunk of describe_array() has at least this many scalars, unless it is the whole array.
 constexpr std::size_t min_own_chunk_scalar_count = std::size_t{1} << 15;
@@ -186,7 +185,8 @@ void parse_fill_values(Array& array, const MetadataFiles& files, const json& fil
     return parse_released_encoding(array, fill_value, attributes, files.contains(all_conventions_key));
   if (array.fill_value.empty()) return;
   // xarray opens only arrays that name their dimensions, and then takes the fill_value for the _FillValue.
-  if (!fill_value.is_null() && attributes.contains(dimensions_attribute)) attributes[fill_value_attribute] = fill_value;
+  if (array.format == Format::zarr_2 && !fill_value.is_null() && attributes.contains(dimensions_attribute))
+    attributes[fill_value_attribute] = fill_value;
   array.encoding = cf::parse_encoding(array.data_type, attributes);
   if (array.is_writer_unknown) array.fill_value.clear();
 }
@@ -218,6 +218,13 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
   }
   if (array.data_type.size() == 3 && array.data_type.ends_with('1')) array.data_type[0] = '|';  // nccopy writes "<i1".
   if (array.data_type == "|i1" && attributes.value("dtype", json()) == "bool") array.data_type = "|b1";  // From xarray.
+  if (metadata.contains(extension_member)) parse_extension(metadata.at(extension_member), array);
+  if (!array.unsupported_feature.empty()) return array;
+  const json fill_value = metadata.value("fill_value", json());
+  const bool has_implicit_fill_value =
+      array.format == Format::netcdf ? !attributes.contains(fill_value_attribute) : !array.is_foreign;
+  if (has_implicit_fill_value && !fill_value.is_null() && is_supported_type(array.data_type))
+    array.implicit_missing_value = encode_scalar(array.data_type, fill_value).value_or("");
   if (!is_supported_type(array.data_type)) {
     array.unsupported_feature = "the type " + array.data_type;
   } else if (!metadata.value("filters", json()).empty()) {
@@ -290,7 +297,8 @@ bool has_missing_chunk(const Path& store, const Array& array, std::int64_t recor
 void read_array_metadata(const Path& store, const std::string& name, std::optional<std::int64_t> record,
                          MetadataFiles& files) {
   if (check_existence(store / name / "zarr.json"))
-    throw Error(name + "/zarr.json has version 3 of the Zarr format; write the store anew with zarr_format=2");
+    throw Error(name +
+                "/zarr.json has version 3 of the Zarr format, and its group has version 2; write the store anew");
   if (!read_document(store, name + "/.zarray", files)) return;
   read_attributes(store, name + "/.zarray", files);
   Array array;
@@ -305,7 +313,38 @@ void read_array_metadata(const Path& store, const std::string& name, std::option
   if (const auto key = find_undeclared_chunk_key(store / name, array)) files[name + undeclared_key_suffix] = *key;
 }
 
+/// Returns null if there is no zarr.json in the directory `name`.
+json read_version_3_document(const Path& store, const std::string& name) {
+  const std::string file_name = Path(name) / "zarr.json";
+  MetadataFiles files;
+  if (!read_document(store, file_name, files)) return nullptr;
+  json document = parse_object(files, file_name);
+  if (document.value("zarr_format", json()) != 3) throw Error(file_name + " does not have the zarr_format 3");
+  return document;
+}
+
+/// Adds the attributes of the store. Returns whether it has version 3 of the format.
+bool read_group_metadata(const Path& store, MetadataFiles& files) {
+  const bool has_version_3 = check_existence(store / "zarr.json") && !is_directory(store / "zarr.json");
+  if (read_document(store, ".zgroup", files)) {
+    if (has_version_3)
+      throw Error("it has metadata of both version 2 and version 3 of the Zarr format; write it to a new directory");
+    read_attributes(store, ".zgroup", files);
+    return false;
+  }
+  const json group = has_version_3 ? read_version_3_document(store, "") : json::object();
+  if (group.value("node_type", json()) != "group")
+    throw Error("it is no Zarr store: it has no .zgroup, and no zarr.json of a group");
+  files[".zattrs"] = group.value("attributes", json::object()).dump();
+  return true;
+}
+
 }  // namespace
+
+void add_implicit_missing_values(Array& array) {
+  if (!array.is_foreign) array.encoding = cf::parse_encoding(array.data_type, format_attributes(array.attributes));
+  if (!array.implicit_missing_value.empty()) array.encoding.missing_values.push_back(array.implicit_missing_value);
+}
 
 std::optional<std::string> find_missing_marker(const Array& array) {
   const json fill_value = format_fill_value(array);
@@ -353,16 +392,19 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
 MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record) {
   try {
     if (!check_existence(path)) throw Error("it does not exist");
-    if (check_existence(path / "zarr.json") && !is_directory(path / "zarr.json"))
-      throw Error("it has version 3 of the Zarr format; write it with zarr_format=2 to a new directory");
+    if (!is_directory(path)) return read_netcdf_metadata(path);
     MetadataFiles files;
-    if (!read_document(path, ".zgroup", files)) throw Error("it is no Zarr store: it has no .zgroup");
-    read_attributes(path, ".zgroup", files);
+    const bool has_version_3 = read_group_metadata(path, files);
     for (const auto& entry : std::filesystem::directory_iterator(path)) {
       const std::string name = entry.path().filename();
-      if (name == ".zmetadata") continue;
+      if (name == ".zmetadata" || (has_version_3 && name == "zarr.json")) continue;
       try {
-        read_array_metadata(path, name, record, files);
+        if (!has_version_3) {
+          read_array_metadata(path, name, record, files);
+        } else if (const json node = read_version_3_document(path, name);
+                   !node.is_null() && node.at("node_type") != "group") {
+          translate_version_3_array(name, node, files);
+        }
       } catch (const std::exception& error) {  // The other arrays can still be loaded.
         files[name + "/.zarray"] = "";
         files[name + defect_suffix] = error.what();

@@ -1,6 +1,8 @@
 #include "zarr/store_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <glob.h>
 
 #include <algorithm>
 #include <regex>
@@ -19,6 +21,32 @@ bool check_existence(const Path& path) {
                               fs::read_symlink(ancestor).string()));
   }
   return false;
+}
+
+Descriptor open_chunk_file(const Path& store, const std::string& name) {
+  const Path path = get_chunk_path(store, name);
+  // Without O_NONBLOCK, a FIFO would block.
+  Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  const int error = errno;
+  // A store that has vanished as a whole must not read as fill values.
+  if (file.get() >= 0 || (!name.empty() && !check_existence(path) && check_existence(store))) return file;
+  throw Error(fmt::format("{} cannot be read: {}", name.empty() ? "it" : "the chunk " + name,
+                          std::generic_category().message(error)));
+}
+
+std::vector<Path> expand_pattern(const std::string& pattern) {
+  if (pattern.find_first_of("*?[") == std::string::npos || check_existence(pattern)) return {pattern};
+  glob_t matches{};
+  const int status = glob(
+      pattern.c_str(), GLOB_NOSORT, [](const char*, int error) { return error == ENOENT || error == ENOTDIR ? 0 : 1; },
+      &matches);
+  std::vector<Path> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  globfree(&matches);
+  if (status != 0)
+    throw Error(fmt::format("'{}' matches {}", pattern,
+                            status == GLOB_NOMATCH ? "no file" : "a directory that cannot be read"));
+  std::ranges::sort(paths);
+  return paths;
 }
 
 std::vector<fs::directory_entry> list_chunk_entries(const Path& directory) {

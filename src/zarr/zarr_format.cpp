@@ -76,11 +76,33 @@ std::vector<std::size_t> Array::get_chunk_indices(std::size_t chunk) const {
   return indices;
 }
 
-std::string Array::get_chunk_name(std::size_t chunk) const {
+std::vector<std::size_t> Array::get_stored_chunk_indices(std::size_t chunk) const {
   std::vector<std::size_t> indices = get_chunk_indices(chunk);
   if (record) indices.insert(indices.begin(), record->index / record->records_per_chunk);
-  if (indices.empty()) return name + "/0";
-  return fmt::format("{}/{}", name, fmt::join(indices, std::string(1, separator)));
+  return indices;
+}
+
+std::string Array::get_chunk_name(std::size_t chunk) const {
+  if (format == Format::netcdf) return "";
+  std::vector<std::size_t> indices = get_stored_chunk_indices(chunk);
+  if (indices.empty()) return name + (has_key_prefix ? "/c" : "/0");
+  if (sharding) std::ranges::transform(indices, sharding->chunk_counts, indices.begin(), std::divides());
+  return fmt::format("{}/{}{}", name, has_key_prefix ? std::string{'c', separator} : "",
+                     fmt::join(indices, std::string(1, separator)));
+}
+
+std::string Array::get_text_attribute(const char* attribute_name) const {
+  const auto entry = attributes.find(attribute_name);
+  const auto* text = entry != attributes.end() ? std::get_if<std::string>(&entry->second) : nullptr;
+  return text != nullptr ? *text : "";
+}
+
+const Array& get_array(const Store& store, const std::string& name) {
+  const auto array = std::ranges::find(store.arrays, name, &Array::name);
+  if (array != store.arrays.end()) return *array;
+  std::vector<std::string> names(store.arrays.size());
+  std::ranges::transform(store.arrays, names.begin(), &Array::name);
+  throw Error(fmt::format("it has no array \"{}\", only [{}]", name, fmt::join(names, ", ")));
 }
 
 Array select_record(Array array, std::int64_t record) {

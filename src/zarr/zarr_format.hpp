@@ -19,6 +19,7 @@ inline std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor)
   return (dividend + divisor - 1) / divisor;
 }
 
+inline constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
 /// The attributes of an array of bytes that give the scalar types of its elements, and NAME@OFFSET for each member.
 /// Stores of Reprise 0.4.0 and earlier have neither.
 inline constexpr const char* element_type_attribute = "reprise_element_type";
@@ -35,6 +36,15 @@ struct Record {
   std::size_t index = 0;
   std::size_t records_per_chunk = 1;
   std::string dimension;  ///< The name, or empty.
+};
+
+enum class Format : std::uint8_t { zarr_2, zarr_3, netcdf };
+
+/// Several chunks share a file, with an index of their offsets and sizes.
+struct Sharding {
+  std::vector<std::size_t> chunk_counts;  ///< Of a file, in each dimension of the stored array.
+  bool is_index_at_start = false;
+  bool has_index_checksum = false;
 };
 
 struct Array {
@@ -56,10 +66,17 @@ struct Array {
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};
+  Format format = Format::zarr_2;
+  bool has_key_prefix = false;  ///< The key of a chunk starts with "c".
+  bool has_checksum = false;    ///< A chunk ends with its CRC-32C.
+  std::optional<Sharding> sharding{};
+  /// The bytes of a fill value that `encoding` lacks: the _FillValue of an own array, or the default one of NetCDF.
+  std::string implicit_missing_value{};
 
   /// Set by select_record(). The shapes and the dimensions then lack the leading dimension of the stored array.
   std::optional<Record> record{};
 
+  [[nodiscard]] std::string get_text_attribute(const char* attribute_name) const;  ///< Empty if there is none.
   [[nodiscard]] std::size_t get_scalar_size() const;
   [[nodiscard]] std::size_t get_scalar_count() const;
   [[nodiscard]] std::size_t get_element_count() const { return get_scalar_count() / component_count; }
@@ -69,13 +86,21 @@ struct Array {
   [[nodiscard]] std::size_t get_chunk_count() const;
   /// The position in each dimension of the chunk with the row-major index `chunk`.
   [[nodiscard]] std::vector<std::size_t> get_chunk_indices(std::size_t chunk) const;
-  [[nodiscard]] std::string get_chunk_name(std::size_t chunk) const;  ///< The path within the store.
+  /// The same in the stored array, which has the dimension of `record` too.
+  [[nodiscard]] std::vector<std::size_t> get_stored_chunk_indices(std::size_t chunk) const;
+  /// The path of its file within the store. Empty for a NetCDF file.
+  [[nodiscard]] std::string get_chunk_name(std::size_t chunk) const;
 };
 
 struct Store {
   std::vector<Array> arrays;
   Attributes attributes;
 };
+
+/// Throws unless `store` has the array `name`.
+const Array& get_array(const Store& store, const std::string& name);
+/// Makes the `encoding` of a readable `array` cover every value that is no valid number, whichever program wrote it.
+void add_implicit_missing_values(Array& array);
 
 /// The content of metadata files, by their path within the store.
 using MetadataFiles = std::map<std::string, std::string>;
@@ -92,7 +117,8 @@ Array select_record(Array array, std::int64_t record);
 std::optional<std::string> find_missing_marker(const Array& array);
 /// An array with a `record` is described as the only record of its stored array.
 MetadataFiles format_metadata(Store store, bool should_convert_fill_values = true);
-/// Returns the files that parse_metadata() needs. With `record`, the result serves only to read that record.
+/// Returns the files that parse_metadata() needs, also for a store of version 3 or a NetCDF file. With `record`, the
+/// result serves only to read that record.
 MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record = std::nullopt);
 Store parse_metadata(const MetadataFiles& files);
 

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "files/memory_file.hpp"
 #include "fuzz/targets.hpp"
 #include "output/output_record.hpp"
 #include "reprise/error.hpp"
@@ -20,10 +21,11 @@ void parse_zarr_store(std::string_view input) {
     input.remove_prefix(std::min(input.size(), section.size() + 1));
     return section;
   };
-  const zarr::MetadataFiles files{{"a/.zarray", take_section()}, {"a/.zattrs", take_section()}};
+  const zarr::MetadataFiles metadata{{"a/.zarray", take_section()}, {"a/.zattrs", take_section()}};
   try_parse<Error>([&] {
-    const zarr::Array array = zarr::parse_metadata(files).arrays.at(0);
+    const zarr::Array array = zarr::parse_metadata(metadata).arrays.at(0);
     zarr::check_readable(array);
+    if (array.format == zarr::Format::netcdf) return;  // Another process reads those.
     if (array.get_chunk_bytes() > max_read_bytes || array.get_scalar_count() > max_read_bytes) return;
     const zarr::PieceLayout layout(array, array.get_scalar_count() / 3);
     if (layout.get_piece_count() == 0) return;
@@ -33,7 +35,7 @@ void parse_zarr_store(std::string_view input) {
           std::reduce(piece.shape.begin(), piece.shape.end(), array.get_scalar_size(), std::multiplies()),
           initial_value);
       zarr::read_piece(array, piece, values, [&](const std::string& name) {
-        return name.ends_with('1') ? std::nullopt : std::optional<std::string>(input);
+        return name.ends_with('1') ? Descriptor() : files::create_memory_file(input);
       });
       return values;
     };

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "files/memory_file.hpp"
 #include "output/local_outputs.hpp"
 #include "output/read_tree.hpp"
 #include "runtime/modes.hpp"
@@ -343,7 +344,7 @@ TEST(StorePieces, CoverAnArrayAndReadEachChunkOnce) {
     const auto read_chunk = [&](const std::string& name) {
       const std::vector values(array.get_chunk_bytes() / 4, unread_chunks.at(name));
       unread_chunks.erase(name);
-      return std::string(reinterpret_cast<const char*>(values.data()), array.get_chunk_bytes());
+      return files::create_memory_file({reinterpret_cast<const char*>(values.data()), array.get_chunk_bytes()});
     };
     std::vector<std::uint32_t> actual(array.get_scalar_count(), ~0U);
     const zarr::PieceLayout layout(array, random() % 100);

@@ -237,13 +237,24 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
     def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
                     record: SupportsIndex | None = None) -> Attributes:
-        """Blocks, reads the fields from a Zarr store, and returns its attributes.
+        """Blocks, reads the fields from a Zarr store or a NetCDF file, and returns its attributes.
 
         With `record`, it reads that index of the leading dimension of each array, which the fields lack.
         """
         if record is not None:
             return dict(self._load_record(os.fsencode(path), convert_fields(fields), operator.index(record)))
         return dict(self._load_fields(os.fsencode(path), convert_fields(fields)))
+
+    def load_forcing(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField], tiles: Partition,
+                     time: float, *, time_units: str = DEFAULT_TIME_UNITS, calendar: str | None = None,
+                     max_interval: float | None = None, indices: Field | None = None) -> None:
+        """Assigns to each field the variable of its name at `time`, interpolated between records. Does not block.
+
+        `path` is a shell pattern of NetCDF files or Zarr stores. The fields were created with `tiles`, as was
+        `indices`, which has each element's row-major index in a record.
+        """
+        self._load_forcing(os.fsencode(path), convert_fields(fields), tiles, time, time_units, calendar or "",
+                           max_interval or 0, indices)
 
     def register_loop_state(self, counter: int | float, *variables: Any) -> tuple[Any, ...]:
         """Returns its arguments, or at the first call of a resume, their values in a later iteration."""

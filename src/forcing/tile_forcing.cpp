@@ -1,0 +1,111 @@
+#include "forcing/tile_forcing.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <cstring>
+#include <thread>
+#include <utility>
+
+#include "reprise/error.hpp"
+
+namespace reprise::forcing {
+
+TileForcing::TileForcing(std::shared_ptr<const ForcingSeries> series, std::vector<std::int64_t> indices)
+    : series_(std::move(series)), indices_(std::move(indices)) {
+  const zarr::Array& array = series_->get_file(series_->get_records().front().file_index).array;
+  const std::size_t value_count = array.get_scalar_count() / array.shape.front();
+  for (const std::int64_t index : indices_) {
+    if (std::cmp_less(index, value_count)) continue;
+    throw Error(fmt::format("the index {} (counted from 0) is outside a record of \"{}\", which has {} values", index,
+                            array.name, value_count));
+  }
+}
+
+template <class Visitor>
+void TileForcing::for_each_element(const SeriesRecord& record, const Visitor& visit) const {
+  const zarr::Array& array = series_->get_file(record.file_index).array;
+  const std::size_t rank = array.shape.size();
+  const std::size_t record_offset = record.index * (array.get_scalar_count() / array.shape.front());
+  std::vector<std::size_t> chunk_strides(rank, 1);
+  std::vector<std::size_t> scalar_strides(rank, 1);
+  for (std::size_t dimension = rank - 1; dimension != 0; --dimension) {
+    chunk_strides[dimension - 1] =
+        chunk_strides[dimension] * zarr::divide_rounding_up(array.shape[dimension], array.chunk_shape[dimension]);
+    if (!array.is_column_major)
+      scalar_strides[dimension - 1] = scalar_strides[dimension] * array.chunk_shape[dimension];
+  }
+  for (std::size_t dimension = 1; dimension < rank && array.is_column_major; ++dimension)
+    scalar_strides[dimension] = scalar_strides[dimension - 1] * array.chunk_shape[dimension - 1];
+  for (std::size_t element = 0; element < indices_.size(); ++element) {
+    if (indices_[element] < 0) continue;
+    std::size_t rest = record_offset + indices_[element];
+    std::size_t chunk = 0;
+    std::size_t scalar = 0;
+    for (std::size_t dimension = rank; dimension-- != 0; rest /= array.shape[dimension]) {
+      const std::size_t coordinate = rest % array.shape[dimension];
+      chunk += coordinate / array.chunk_shape[dimension] * chunk_strides[dimension];
+      scalar += coordinate % array.chunk_shape[dimension] * scalar_strides[dimension];
+    }
+    visit(element, chunk, scalar);
+  }
+}
+
+TileForcing::LoadedRecord& TileForcing::get_record(std::size_t record_index) const {
+  const auto [entry, is_new] = records_.try_emplace(record_index);
+  if (!is_new) return entry->second;
+  const SeriesRecord& record = series_->get_records()[record_index];
+  for_each_element(record, [&, &chunks = entry->second.chunks](std::size_t, std::size_t chunk, std::size_t) {
+    if (std::shared_ptr<CachedChunk>& cached = chunks[chunk]; !cached)
+      cached = series_->get_chunk(record.file_index, chunk);
+  });
+  return entry->second;
+}
+
+std::shared_ptr<const std::vector<double>> TileForcing::get_values(std::size_t record_index) const {
+  LoadedRecord& loaded = get_record(record_index);
+  if (loaded.values) return loaded.values;
+  const SeriesRecord& record = series_->get_records()[record_index];
+  const SeriesFile& file = series_->get_file(record.file_index);
+  const std::size_t scalar_size = file.array.get_scalar_size();
+  std::map<std::size_t, const char*> contents;
+  for (const auto& [chunk, cached] : loaded.chunks) contents[chunk] = cached->get_bytes().data();
+  std::string bytes(indices_.size() * scalar_size, '\0');
+  for_each_element(record, [&](std::size_t element, std::size_t chunk, std::size_t scalar) {
+    std::memcpy(&bytes[element * scalar_size], contents[chunk] + scalar * scalar_size, scalar_size);
+  });
+  std::vector<double> values(indices_.size());
+  cf::decode_numbers(bytes, file.array.encoding, file.packing, values);
+  for (std::size_t element = 0; element < values.size(); ++element) {
+    if (indices_[element] < 0) values[element] = std::nan("");
+  }
+  return loaded.values = std::make_shared<std::vector<double>>(std::move(values));
+}
+
+void TileForcing::start_reading_ahead(std::size_t record_index) const {
+  if (record_index >= series_->get_records().size() || records_.contains(record_index)) return;
+  std::vector<std::shared_ptr<CachedChunk>> chunks;
+  for (const auto& [chunk, cached] : get_record(record_index).chunks) {
+    if (cached->try_open_file()) chunks.push_back(cached);
+  }
+  if (chunks.empty()) return;
+  std::thread([chunks = std::move(chunks)] {
+    for (const std::shared_ptr<CachedChunk>& chunk : chunks) chunk->read_ahead();
+  }).detach();
+}
+
+TileForcing::Bracket TileForcing::find_bracket(double time, double max_interval) const {
+  const std::size_t index = series_->find_record(time, max_interval);
+  const std::vector<SeriesRecord>& records = series_->get_records();
+  const std::scoped_lock lock(mutex_);
+  Bracket bracket{get_values(index), nullptr};
+  if (time != records[index].time) {
+    bracket.after = get_values(index + 1);
+    bracket.weight = (time - records[index].time) / (records[index + 1].time - records[index].time);
+  }
+  start_reading_ahead(index + (bracket.after ? 2 : 1));
+  std::erase_if(records_, [&](const auto& entry) { return entry.first < index || entry.first > index + 2; });
+  return bracket;
+}
+
+}  // namespace reprise::forcing
