@@ -31,9 +31,9 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
     : disk_(disk),
       pack_(std::move(pack)),
       final_path_(directory / format_file_name(pack_)),
-      temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)) {
-  file_ = disk_.open_file(temporary_path_, pack_.id.is_output() ? OpenMode::replace_private : OpenMode::replace);
-}
+      temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)),
+      file_(disk_.open_file(temporary_path_, pack_.id.is_output() ? OpenMode::replace_private : OpenMode::replace)),
+      writer_(*file_, format_pack_header(pack_)) {}
 
 PackUpload::~PackUpload() {
   if (file_) try_remove(disk_, temporary_path_);
@@ -44,14 +44,13 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
     throw std::runtime_error(fmt::format("chunk at offset {}, expected offset {}", offset, received_bytes_));
   }
   if (bytes.empty()) throw std::runtime_error("the chunk is empty or malformed");
-  if (offset == 0) file_->write(0, format_pack_header(pack_));
-  file_->write(pack_header_bytes + offset, bytes);
+  writer_.append_bytes(bytes);
   checksum_builder_.append_bytes(bytes);
   received_bytes_ += bytes.size();
-  file_->evict_pages();  // A copy is rarely read, and the next chunk reuses its pages while they are in the cache.
   if (received_bytes_ < pack_.size) return false;
 
   if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
+  writer_.flush_remainder();
   file_->sync();
   file_->close();
   disk_.rename(temporary_path_, final_path_);

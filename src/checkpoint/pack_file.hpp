@@ -35,6 +35,7 @@ class PackUpload {
   Path final_path_;
   Path temporary_path_;
   std::unique_ptr<File> file_;
+  UncachedWriter writer_;
   ChecksumBuilder checksum_builder_;
   std::uint64_t received_bytes_ = 0;
 };

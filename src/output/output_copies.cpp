@@ -8,6 +8,7 @@
 #include <array>
 #include <chrono>
 #include <map>
+#include <optional>
 #include <system_error>
 
 #include "output/output_files.hpp"
@@ -17,17 +18,10 @@ namespace {
 
 using namespace storage;
 
-/// A smaller file is not worth a wait for the disk.
-constexpr std::uint64_t min_evicted_bytes = std::uint64_t{64} << 10;
-
 void write_blob(File& file, const Blob& blob, const BlockReader& read_blocks) {
-  std::uint64_t offset = 0;
-  read_blocks(blob, [&](std::string_view bytes) {
-    if (offset != 0) file.evict_pages();
-    file.write(offset, bytes);
-    file.start_sync();
-    offset += bytes.size();
-  });
+  UncachedWriter writer(file);
+  read_blocks(blob, [&](std::string_view bytes) { writer.append_bytes(bytes); });
+  writer.flush_remainder();
 }
 
 bool has_blocks(Disk& disk, const Path& path, const Blob& content) {
@@ -71,14 +65,19 @@ void write_members(Disk& disk, const Path& directory, std::span<const MemberEntr
   }
   auto member = members.begin();
   std::unique_ptr<File> file;
+  std::optional<UncachedWriter> writer;
   std::uint64_t offset = 0;
   read_blocks(blocks, [&](std::string_view bytes) {
     while (member->content.empty()) ++member;
-    if (offset == 0) file = create_member(disk, directory, member->name);
-    file->write(offset, bytes);
+    if (offset == 0) {
+      file = create_member(disk, directory, member->name);
+      writer.emplace(*file);
+    }
+    writer->append_bytes(bytes);
     offset += bytes.size();
     if (offset < get_total_size(member->content)) return;
-    offset >= min_evicted_bytes ? file->evict_pages() : file->start_sync();
+    writer->flush_remainder();
+    file->start_sync();
     file->close();
     offset = 0;
     ++member;

@@ -6,6 +6,9 @@
 namespace reprise {
 namespace {
 
+/// Fewer bytes are not worth a wait for the disk.
+constexpr std::size_t min_uncached_bytes = std::size_t{64} << 10;
+
 Path get_parent_directory(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 }  // namespace
@@ -15,6 +18,28 @@ std::string File::read(std::uint64_t offset, std::size_t size) {
   std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
   bytes.resize(read_into(offset, bytes).size());
   return bytes;
+}
+
+void File::write_uncached(std::uint64_t offset, std::string_view head, std::string_view body) {
+  if (!head.empty()) write(offset, head);
+  write(offset + head.size(), body);
+}
+
+void UncachedWriter::append_bytes(std::string_view bytes) {
+  const std::size_t total_size = remainder_.size() + bytes.size();
+  const std::size_t aligned_size = total_size - total_size % uncached_block_bytes;
+  if (aligned_size >= min_uncached_bytes && aligned_size > remainder_.size()) {
+    const std::string_view body = bytes.substr(0, aligned_size - remainder_.size());
+    file_.write_uncached(written_bytes_, remainder_, body);
+    written_bytes_ += aligned_size;
+    remainder_.clear();
+    bytes.remove_prefix(body.size());
+  }
+  remainder_ += bytes;
+}
+
+void UncachedWriter::flush_remainder() {
+  if (!remainder_.empty()) file_.write(written_bytes_, remainder_);
 }
 
 std::string read_file(Disk& disk, const Path& path) {

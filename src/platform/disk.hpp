@@ -16,6 +16,8 @@ namespace reprise {
 
 using Path = std::filesystem::path;
 
+inline constexpr std::size_t uncached_block_bytes = 4096;
+
 class File {
  public:
   virtual ~File() = default;
@@ -30,13 +32,30 @@ class File {
   virtual void sync() = 0;
   /// Starts the write-back without waiting for it, so that several files can be synced in about the time of one.
   virtual void start_sync() {}
-  /// Waits for the write-back, and frees the cached pages for the next write. Unlike sync(), it makes nothing durable.
-  /// On a virtual machine, a page that was not used recently can cost three times as much as the write itself.
-  virtual void evict_pages() {}
+  /// Writes `head` and then `body`, and leaves neither in the page cache. `offset` and the total size are multiples of
+  /// uncached_block_bytes. Unlike sync(), it makes nothing durable.
+  virtual void write_uncached(std::uint64_t offset, std::string_view head, std::string_view body);
   virtual std::uint64_t get_size() = 0;
   /// The last call for a file that was written. NFS and Lustre may report a failed write only here, and the destructor
   /// ignores that.
   virtual void close() = 0;
+};
+
+/// Writes a new file that will rarely be read. The page cache would cost it several times the CPU time of the write
+/// itself, and most on a virtual machine, whose host must first provide the pages.
+class UncachedWriter {
+ public:
+  /// `file` must outlive this object. `header` is the start of its content.
+  explicit UncachedWriter(File& file, std::string header = {}) : file_(file), remainder_(std::move(header)) {}
+
+  void append_bytes(std::string_view bytes);
+  /// Writes the last partial block. Call it before File::sync() or File::close().
+  void flush_remainder();
+
+ private:
+  File& file_;
+  std::uint64_t written_bytes_ = 0;
+  std::string remainder_;
 };
 
 struct FileStatus {

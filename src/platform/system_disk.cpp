@@ -6,8 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <fstream>
+#include <memory>
+#include <utility>
 
 #include "platform/base_directory.hpp"
 #include "platform/descriptor.hpp"
@@ -51,7 +54,9 @@ class SystemFile final : public File {
 
   void start_sync() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
-  void evict_pages() override {
+  void write_uncached(std::uint64_t offset, std::string_view head, std::string_view body) override {
+    if (try_write_directly(offset, head, body)) return;
+    File::write_uncached(offset, head, body);
     // A failed write-back is reported only once, so a later fsync through another descriptor would miss it.
     constexpr int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     check(TEMP_FAILURE_RETRY(::sync_file_range(descriptor_.get(), 0, 0, flags)), "cannot write");
@@ -69,6 +74,29 @@ class SystemFile final : public File {
   void set_permissions(mode_t permissions) { check(::fchmod(descriptor_.get(), permissions), "cannot chmod"); }
 
  private:
+  /// Returns false if the file system refuses O_DIRECT or its alignment, or writes only a part.
+  bool try_write_directly(std::uint64_t offset, std::string_view head, std::string_view body) {
+    struct alignas(uncached_block_bytes) Buffer : std::array<char, std::size_t{1} << 20> {};
+    thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
+    if (::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) return false;
+    ssize_t count = 0;
+    std::size_t size = 0;
+    for (; !(head.empty() && body.empty()) && std::cmp_equal(count, size); offset += size) {
+      size = 0;
+      for (std::string_view* part : {&head, &body}) {
+        const std::size_t copied_size = part->copy(buffer->data() + size, buffer->size() - size);
+        part->remove_prefix(copied_size);
+        size += copied_size;
+      }
+      count = TEMP_FAILURE_RETRY(::pwrite(descriptor_.get(), buffer->data(), size, static_cast<off_t>(offset)));
+    }
+    const int error_number = errno;
+    check(::fcntl(descriptor_.get(), F_SETFL, 0), "cannot write");
+    errno = error_number;
+    if (error_number != EINVAL) check(count, "cannot write");
+    return std::cmp_equal(count, size);
+  }
+
   template <typename Result>
   Result check(Result result, const char* action) {
     return check_system_call(result, action, path_);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <mutex>
+#include <random>
 
 #include "platform/cpu_quota.hpp"
 #include "support/temporary_directory.hpp"
@@ -43,6 +44,23 @@ TEST(DiskTest, ReadsWhatWasWrittenAtOffsets) {
   file->truncate(4);
   EXPECT_EQ(get_system_disk().open_file(directory / "file", OpenMode::update)->read(2, 10), "by");
   EXPECT_EQ(get_system_disk().open_file(directory / "file", OpenMode::replace)->get_size(), 0);
+}
+
+TEST(DiskTest, WritesUncachedPiecesOfAnySize) {
+  const testing::TemporaryDirectory directory;
+  const auto file = get_system_disk().open_file(directory / "file", OpenMode::replace);
+  std::string expected = "header";
+  UncachedWriter writer(*file, expected);
+  std::minstd_rand generator(1);
+  for (const std::size_t size : {1, 65'529, 0, 65'535, 1, 70'000, 4'095, 2'500'000, 1 << 20, 3}) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(generator());
+    writer.append_bytes(bytes);
+    expected += bytes;
+  }
+  writer.flush_remainder();
+  file->close();
+  EXPECT_TRUE(read_file(get_system_disk(), directory / "file") == expected);
 }
 
 TEST(DiskTest, CreatesListsAndRemovesTrees) {
