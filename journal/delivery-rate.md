@@ -40,3 +40,18 @@ machines cannot produce that rate for long, so the mean over a whole run was onl
 
 Normal priority was committed first, because it needs only one kind of thread. But node 0 is also the root of the collectives, so the loop
 slowed down during each delivery, and the core idled between them.
+
+## `O_DIRECT`
+
+A profile of rank 0's one-core machine during a backlog had no idle time, and 44 to 53% in the program's system calls. Eviction had not removed the cost of
+new pages: 9% went to their initialization alone. `UncachedWriter` now writes delivered files and the holders' copies with `O_DIRECT`, through an aligned buffer. The
+last partial block goes through the page cache, and a file system that refuses the flag gets the former eviction.
+
+`coastal --refine 4 --tiles 164 --steps 300 --snapshot-interval 15` delivers 1,944 MiB on 26 machines. Alternating runs, all with one checksum:
+
+| | Wall time | Steps/s in the loop |
+| --- | --- | --- |
+| Eviction | 37.0, 36.0 | 26.8, 36.6 |
+| `O_DIRECT` | 31.9, 29.3 | 33.9, 37.3 |
+
+Rank 0's machine still has no idle time. Its tunnel takes 29%, and 20% are exits to the host that notify the virtual disk and network. Decompression takes 5%.
