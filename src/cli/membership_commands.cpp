@@ -40,7 +40,7 @@ bool has_launcher(const Path& run_directory) {
 std::optional<Path> find_request_directory(const Path& run_directory, const Status& status) {
   if (has_launcher(run_directory)) return run_directory;
   for (const Status& node : status.at("nodes")) {
-    const Path directory = get_node_directory(run_directory, node.at("index"));
+    Path directory = get_node_directory(run_directory, node.at("index"));
     if (node.at("state") != "failed" && node.at("state") != "drained" && is_directory_locked(directory))
       return directory;
   }

@@ -7,7 +7,7 @@
 
 namespace reprise::history {
 
-inline constexpr double no_time = -std::numeric_limits<double>::infinity();
+inline constexpr double no_time = std::numeric_limits<double>::lowest();
 
 /// Identifies a record of a history, and its place among the records of its run.
 struct RecordStamp {

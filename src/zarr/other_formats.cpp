@@ -18,7 +18,7 @@ namespace {
 
 using nlohmann::json;
 
-void add_translated_array(const std::string& name, json array, json attributes, MetadataFiles& files) {
+void add_translated_array(const std::string& name, json array, const json& attributes, MetadataFiles& files) {
   if (!array.contains("order")) array["order"] = "C";
   if (!array.contains("compressor")) array["compressor"] = nullptr;
   files[name + "/.zarray"] = array.dump();

@@ -149,8 +149,8 @@ TEST(CompiledSchedule, RandomProgramsEqualSequential) {
     if (seed % 7 == 3) config.options.window_size = 32;
     if (seed % 7 == 5) config.options.trace_cache_bytes = 64 << 10;
     ScriptProfile profile{.max_body_length = 12, .min_iteration_count = 30, .mutation_interval = 12};
-    if (seed % 5 == 0) profile.injected_kinds = {Kind::evict_subsets, Kind::evict_fields};
-    profile.injected_kinds.resize(profile.injected_kinds.size() + 3, Kind::checkpoint);
+    if (seed % 5 == 0) profile.injected_kinds = std::vector{Kind::evict_subsets, Kind::evict_fields};
+    for (int index = 0; index < 3; ++index) profile.injected_kinds.push_back(Kind::checkpoint);
     const Script script = generate_script(seed, profile);
     const Program program = [&](Node& node) { run_script(script, node); };
     const ClusterResult result = MemoryCheckpointStore().run(config, program);

@@ -123,9 +123,9 @@ class AppendOnSeparateDisksTest : public AppendTest {
     // The gate steers the run, and is none of its inputs.
     const Arguments launcher{"env", "REPRISE_DIRECT_PATHS=" + (scratch / "gate").string(), get_program_path("reprise")};
     const std::string prefix = get_private_loopback_prefix();
+    const std::string hosts_option = "--hosts=" + prefix + "1," + prefix + "2," + prefix + "3";
     for (int index = 0; index < 3; ++index) {
-      const Arguments options{"--hosts=" + prefix + "1," + prefix + "2," + prefix + "3",
-                              "--port=" + std::to_string(port), "--index=" + std::to_string(index),
+      const Arguments options{hosts_option, "--port=" + std::to_string(port), "--index=" + std::to_string(index),
                               "--secret-file=../secret", "--run-directory=run"};
       machines[index] = std::make_unique<BackgroundCommand>(
           concatenate(concatenate(concatenate(launcher, command), options), arguments),
