@@ -1,6 +1,6 @@
 # Design of `append_fields`
 
-**None of this is built.** It is a design for targets D1 and D2, against the code of 0.6.0. The numbers come from experiments
+The last section says what was built, and where it departs from this design. The design is for targets D1 and D2, against the code of 0.6.0. The numbers come from experiments
 with hand-written stores and with today's `save_fields`. They ran on two cores of a machine with a load of about 100, on ext4, so
 times are rough. Nothing was measured on a parallel file system. "Both readers" means Debian 12's xarray with zarr 2.13.6, and
 conda-forge's xarray 2026.9.0 with zarr 3.1.6.
@@ -166,7 +166,7 @@ field's own tiles and has no communication. The append divides, and a following 
 
 Sums in the output service would save the user a call, but would need a checkpoint format and a migration of their own.
 
-## Order of work, and open questions
+## Order of work, and open questions of the design
 
 1. `shared` and programs without `reprise`, with the record log. Stop on the other locations. Tests: a kill after each publication step, a paused rank 0, a resume on another node count, and each row of the table above.
 2. Means, in all four languages.
@@ -178,3 +178,21 @@ Open:
 - Code outside tasks that reads or lists the history would see later records in a recovery. I12 allows a stop there. Its removal before the first append is ordinary, and must work.
 - `--overwrite` after a failed attempt meets that attempt's store, and stops under the last row. It may be better to move a store of the overwritten run aside.
 - A fallback to an older checkpoint leaves acknowledged records in the rest. They are repeated with equal hashes, but a changed program must stop there instead of shrinking the store.
+
+## What was built
+
+The layout, the chunks, the codec, the launch without an index and the means are as above. `src/history` changes a store, and
+`HistoryPublisher` orders the records on node 0. These parts differ:
+
+| Design | Built | Why |
+| --- | --- | --- |
+| A record log in the store, with run and epoch | None. The time identifies a record, and node 0 hashes the stored chunks of a repeated one | The log made the store differ from the sequential one. The cost is that node 0 reads the repeated records of a recovery |
+| Epochs in the log tell branches apart | `--resume-from` is refused before its fork is committed. Records that precede a run's first one are protected: equal ones are accepted, others refused | No lineage is needed. A rerun of the same program changes nothing instead of failing |
+| One catalog entry for each history | One mark for each of the last `--keep-checkpoints` + 4 checkpoints | A fallback uses the newest checkpoint's catalog, and must know its own last record. Otherwise an extension kept the short run's final record |
+| Chained segments for the copies on separate disks | Ordinary catalog entries, O(records) | Not done. D2 holds only with a shared file system |
+| The store never shrinks | It shrinks while a recovery's program looks at outputs, and at the end of a shorter run. The chunks stay until the end | `describe_store` must not see the records of a failed epoch |
+| Constants with the first record only | Every launch reads them. The first task of each process stages them | The stream must not depend on "first", which a jump loses. A store that was moved aside gets its mesh again. The gather is paid at each record |
+| Point 0 on node 0 orders the records | The issuing thread tells the publisher each record's position | The balancer can move a point without elements |
+| A handle for a mean | The duration is a field whose name has the sum's handle | No new type in four languages, and a jump restores the registry |
+
+Not tested: a paused rank 0 (the merge uses the fence of all outputs), a full disk, and a parallel file system.

@@ -8,6 +8,17 @@
 using namespace reprise;
 using namespace reprise::bindings;
 
+namespace {
+
+std::vector<GridAxis> convert_axes(std::span<const reprise_grid_axis> axes) {
+  std::vector<GridAxis> converted;
+  for (const reprise_grid_axis& axis : axes)
+    converted.push_back({axis.cell_count, axis.tile_count, axis.ghost_width, axis.is_periodic});
+  return converted;
+}
+
+}  // namespace
+
 Handle reprise::import_dynamic_field(reprise_field field, ElementType type, CallSite site) {
   const ElementType actual = get_binding_state().runtime.get_element_type(get_handle(field), site);
   if (actual != type)
@@ -65,11 +76,23 @@ const reprise_partition* reprise_create_partition_from_sizes(const size_t* tile_
 const reprise_partition* reprise_create_grid(const reprise_grid_axis* axes, size_t axis_count,
                                              reprise_stencil stencil) {
   return call_runtime(__func__, [&](BindingState& state, CallSite site) {
-    std::vector<GridAxis> converted;
-    for (const reprise_grid_axis& axis : std::span(axes, axis_count)) {
-      converted.push_back({axis.cell_count, axis.tile_count, axis.ghost_width, axis.is_periodic});
-    }
-    return export_partition(state.runtime.create_grid(converted, static_cast<Stencil>(stencil), site));
+    return export_partition(
+        state.runtime.create_grid(convert_axes({axes, axis_count}), static_cast<Stencil>(stencil), site));
+  });
+}
+
+const reprise_partition* reprise_create_masked_grid(const reprise_grid_axis* axes, size_t axis_count,
+                                                    reprise_stencil stencil, const uint8_t* wet_cells,
+                                                    size_t cell_count) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    return export_partition(state.runtime.create_masked_grid(convert_axes({axes, axis_count}), {wet_cells, cell_count},
+                                                             static_cast<Stencil>(stencil), site));
+  });
+}
+
+const reprise_partition* reprise_create_staggered_grid(const reprise_partition* grid, size_t axis) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    return export_partition(state.runtime.create_staggered_grid(import_partition(grid), axis, site));
   });
 }
 

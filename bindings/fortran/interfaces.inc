@@ -242,6 +242,21 @@ interface
     integer(c_size_t), value :: first_count, last_count
   end function
 
+  type(c_ptr) function c_create_masked_grid(axes, axis_count, stencil, wet_cells, cell_count) &
+    bind(c, name='reprise_create_masked_grid')
+    import
+    type(reprise_grid_axis), intent(in) :: axes(*)
+    integer(c_size_t), value :: axis_count, cell_count
+    integer(c_int), value :: stencil
+    integer(c_int8_t), intent(in) :: wet_cells(*)
+  end function
+
+  type(c_ptr) function c_create_staggered_grid(grid, axis) bind(c, name='reprise_create_staggered_grid')
+    import
+    type(c_ptr), value :: grid
+    integer(c_size_t), value :: axis
+  end function
+
   type(c_ptr) function c_create_grid(axes, axis_count, stencil) bind(c, name='reprise_create_grid')
     import
     type(reprise_grid_axis), intent(in) :: axes(*)

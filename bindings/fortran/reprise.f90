@@ -15,6 +15,7 @@ module reprise
   public :: reprise_create_partition, reprise_create_range, reprise_create_subset, reprise_create_subset_list
   public :: reprise_create_field, reprise_import_partition
   public :: reprise_create_grid, reprise_add_ghost_cells, reprise_create_box, reprise_get_grid_view, reprise_get_bounds
+  public :: reprise_create_masked_grid, reprise_create_staggered_grid
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
   public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
@@ -252,6 +253,33 @@ contains
     chosen_stencil = reprise_box_stencil
     if (present(stencil)) chosen_stencil = stencil
     grid = reprise_import_partition(c_create_grid(axes, size(axes, kind=c_size_t), chosen_stencil))
+  end function
+
+  ! The same without the tiles of pure land. `wet_cells` covers the first two axes. Ghost cells in an omitted tile are zero.
+  function reprise_create_masked_grid(axes, wet_cells, stencil) result(grid)
+    type(reprise_grid_axis), intent(in) :: axes(:)
+    logical, intent(in) :: wet_cells(:, :)
+    integer(c_int), intent(in), optional :: stencil
+    type(reprise_partition) :: grid
+    integer(c_int) :: chosen_stencil
+    integer(c_int8_t), allocatable :: flags(:, :)
+    chosen_stencil = reprise_box_stencil
+    if (present(stencil)) chosen_stencil = stencil
+    if (size(axes) > 0) then
+      if (size(wet_cells, 1) /= axes(1)%cell_count) &
+        error stop 'reprise_create_masked_grid: the first extent of wet_cells is not the cell count of the first axis'
+    end if
+    allocate (flags, source=merge(1_c_int8_t, 0_c_int8_t, wet_cells))
+    grid = reprise_import_partition(c_create_masked_grid(axes, size(axes, kind=c_size_t), chosen_stencil, flags, &
+                                                         size(flags, kind=c_size_t)))
+  end function
+
+  ! The tiles of `grid` with one more point on `axis`, which the last tile along it gets: the sides of its cells.
+  function reprise_create_staggered_grid(grid, axis) result(sides)
+    type(reprise_partition), intent(in) :: grid
+    integer, intent(in) :: axis
+    type(reprise_partition) :: sides
+    sides = reprise_import_partition(c_create_staggered_grid(grid%c_partition, int(axis - 1, c_size_t)))
   end function
 
   ! The same tiles, whose fields store a copy of member t of the subset list `halos` after tile t.

@@ -138,6 +138,26 @@ void define_grid_calls(py::module_& module, RuntimeClass& type) {
            wrap_call<Axes, std::uint8_t>([](Runtime& runtime, CallSite site, Axes axes, std::uint8_t stencil) {
              return runtime.create_grid({axes.rbegin(), axes.rend()}, Stencil{stencil}, site);
            }));
+  using Mask = const py::array_t<std::uint8_t, py::array::c_style>&;
+  type.def("_create_masked_grid", [](PythonRuntime&, Axes axes, Mask mask, std::uint8_t stencil) {
+    const std::vector<GridAxis> reversed(axes.rbegin(), axes.rend());
+    py::list expected;
+    for (std::size_t axis = std::min<std::size_t>(axes.size(), 2); axis-- != 0;)
+      expected.append(reversed[axis].cell_count);
+    if (const py::tuple shape(expected); !shape.equal(mask.attr("shape"))) {
+      throw py::value_error("wet_cells has the shape " + py::repr(mask.attr("shape")).cast<std::string>() +
+                            ", expected " + py::repr(shape).cast<std::string>());
+    }
+    return call_runtime([&, cells = std::span(mask.data(), mask.size())](Runtime& runtime, CallSite site) {
+      return runtime.create_masked_grid(reversed, cells, Stencil{stencil}, site);
+    });
+  });
+  type.def(
+      "create_staggered_grid",
+      wrap_call<const Partition&, Index>([](Runtime& runtime, CallSite site, const Partition& grid, std::size_t axis) {
+        return runtime.create_staggered_grid(grid, runtime.get_axis_count(grid) - 1 - axis, site);
+      }),
+      "grid"_a, "axis"_a, "The tiles of grid with one more point on axis, in NumPy's order: the sides of its cells.");
   using Cell = const std::vector<Index>&;
   type.def("create_box",
            wrap_call<const Partition&, Cell, Cell>(

@@ -100,11 +100,20 @@ void define_options(CLI::App& app, Arguments& arguments) {
   auto* wind = add_number("--wind", model.forcing.wind, -100, 100, "Eastward and northward wind in m/s");
   wind->delimiter(',')->default_str("4,3");
   define_forcing_file_options(app, arguments)->excludes(tide, wind);
+  const auto set_wind_field = [&model](const std::string& pattern) {
+    if (pattern.empty()) throw CLI::ValidationError("--wind-field", "the path is empty");
+    model.forcing.wind_field = pattern;
+    model.forcing.wind = {0, 0};
+  };
+  auto* wind_field =
+      app.add_option_function<std::string>("--wind-field", set_wind_field,
+                                           "NetCDF files or Zarr stores with u10 and v10 on a grid, as a shell pattern")
+          ->excludes(wind);
   add_number("--maximum-forcing-gap", arguments.forcing_file.maximum_gap, 0, 1e12,
              "Longest time in seconds across which missing forcing values are interpolated");
   app.add_flag("--storm-surge", arguments.is_storm_surge,
                "A built-in floodplain, mostly dry, and a surge that floods it")
-      ->excludes(mesh_option, tide, wind);
+      ->excludes(mesh_option, tide, wind, wind_field);
   add_number("--discharge", model.forcing.discharges, 0, 5e5, "Constant discharge of each river in m3/s")
       ->delimiter(',')
       ->default_str("");
@@ -124,6 +133,7 @@ void define_options(CLI::App& app, Arguments& arguments) {
       ->delimiter(',');
   app.add_option("--output-directory", model.output_directory,
                  "Directory for NetCDF and CSV files (default: no files)");
+  app.add_option("--history", model.history_path, "Zarr store to which every snapshot is appended");
   app.add_option("--save-state", arguments.saved_state_path, "Zarr store for the state after the last step");
   app.add_option("--initial-state", model.initial_state, "Start from a store of --save-state, or from a run directory");
   add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between snapshots");
@@ -233,6 +243,7 @@ void load_forcing(Arguments& arguments) {
   io::ForcingOptions& forcing = arguments.model.forcing;
   if (arguments.is_storm_surge && arguments.forcing_paths.empty()) forcing.series = {{io::create_surge_records()}};
   std::map<std::string, std::string> paths_by_quantity;
+  if (!forcing.wind_field.empty()) paths_by_quantity["wind"] = forcing.wind_field;
   std::set<std::string> unmatched_columns(arguments.forcing_columns.begin(), arguments.forcing_columns.end());
   for (const std::string& path : arguments.forcing_paths) {
     io::ForcingFile file = read_forcing_file(path, arguments, unmatched_columns);

@@ -34,6 +34,10 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
     snapshot_writer_ = io::create_snapshot_writer(runtime, mesh_.fields, options.snapshot_format,
                                                   std::isnan(start_date_) ? 0 : start_date_);
   }
+  if (!options.history_path.empty())
+    history_writer_ = io::create_history_writer(runtime, mesh_.fields, std::isnan(start_date_) ? 0 : start_date_);
+  if (!options.forcing.wind_field.empty())
+    wind_field_.emplace(runtime, mesh_.fields, options.forcing.wind_field, start_date_);
   const reprise::Partition progress_tiles = runtime.create_partition(1, 1);
   progress_ = runtime.create_field<state::ProgressRecord>("progress", progress_tiles)[progress_tiles[0]];
   record_progress();
@@ -54,6 +58,8 @@ double Model::initialize_state() {
   double start_date = options_.start_date.value_or(progress.start_date);
   std::optional<double> first_date;  // From which all series have records.
   for (const io::ForcingSeries& series : options_.forcing.series) first_date = std::max(first_date, series.start_date);
+  if (!options_.forcing.wind_field.empty() && std::isnan(start_date))
+    first_date = std::max(first_date, {std::ceil(io::read_first_wind_date(runtime_, options_.forcing.wind_field))});
   if (first_date && std::isnan(start_date)) start_date = *first_date - std::floor(progress.time);
   for (io::ForcingSeries& series : options_.forcing.series) {
     if (!series.start_date) continue;
@@ -78,10 +84,13 @@ void Model::advance_step() {
   const io::ForcingRecord record = io::evaluate_record(options_.forcing, get_time());
   const double duration = solver_.choose_step_duration(step_, record.elevation, record.discharges);
   const Forcing forcing = io::evaluate_forcing(options_.forcing, get_time(), duration);
+  const double start_time = get_time();
   mesh::update_wet_tiles(runtime_, mesh_.fields, get_flow().flow);
   solver_.advance_step(duration, forcing, record.discharges, [this] {
     if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
   });
+  // Here, the flow needs no further exchange of halos.
+  if (wind_field_) wind_field_->accelerate_flow(get_flow().flow, start_time, duration);
   tracers_.advance_step(get_flow());
   ++step_;
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
@@ -98,6 +107,7 @@ void Model::write_final_outputs() {
 }
 
 void Model::write_snapshot() {
+  if (history_writer_) history_writer_(options_.history_path, get_flow(), get_masses());
   if (!snapshot_writer_) return;
   snapshot_writer_(options_.output_directory / fmt::format("snapshot_{:07}", step_), get_flow(), get_masses());
 }

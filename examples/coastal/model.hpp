@@ -7,6 +7,7 @@
 #include "diagnostics/diagnostics.hpp"
 #include "io/forcing.hpp"
 #include "io/snapshots.hpp"
+#include "io/wind_field.hpp"
 #include "mesh/mesh.hpp"
 #include "solver/solver.hpp"
 #include "state/state.hpp"
@@ -19,6 +20,7 @@ struct ModelOptions {
   solver::Options solver{};
   io::ForcingOptions forcing{};
   std::filesystem::path output_directory{};  ///< If empty, no file is written.
+  std::string history_path{};                ///< If not empty, each snapshot is appended to this store.
   std::uint64_t snapshot_interval = 1000;
   io::SnapshotFormat snapshot_format = io::SnapshotFormat::automatic;
   std::optional<double> start_date{};  ///< Of model time 0, in seconds since 1970.
@@ -65,6 +67,8 @@ class Model {
   std::optional<state::LoadedRun> loaded_run_;  ///< During construction.
   double start_date_;
   io::SnapshotWriter snapshot_writer_;  ///< Empty without an output directory.
+  io::SnapshotWriter history_writer_;
+  std::optional<io::WindField> wind_field_;
   diagnostics::Diagnostics diagnostics_;
   reprise::Access<state::ProgressRecord> progress_;
 };

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots the newest snapshot and the station time series of a coastal output directory."""
+"""Plots the newest snapshot and the station time series of a coastal output directory, or of a history."""
 
 import argparse
 from pathlib import Path
@@ -27,19 +27,20 @@ def find_newest_stripes(output_directory: Path) -> list[Path]:
 
 
 def read_snapshot(paths: list[Path]) -> dict[str, Any]:
-    """Concatenates the stripes. Cartesian coordinates are converted to kilometres."""
-    stripes = [xarray.open_dataset(path, decode_times=False) for path in paths]
+    """Concatenates the last record of the stripes. Cartesian coordinates are converted to kilometres."""
+    stripes = [xarray.open_dataset(path, engine="zarr" if path.is_dir() else None, decode_times=False)
+               for path in paths]
     node_offsets = np.cumsum([0] + [stripe.sizes["node"] for stripe in stripes])
     is_geographic = stripes[0]["node_x"].units != "m"
     snapshot = {
-        "hours": float(stripes[0]["time"][0]) / 3600,
+        "hours": float(stripes[0]["time"][-1]) / 3600,
         "is_geographic": is_geographic,
         "faces": np.concatenate([stripe["face_nodes"][:] + offset for stripe, offset in zip(stripes, node_offsets)]),
     }
     for name in ("node_x", "node_y"):
         snapshot[name] = np.concatenate([stripe[name][:] for stripe in stripes]) / (1 if is_geographic else 1000)
     for name in ("elevation", "velocity_x", "velocity_y", "salinity"):
-        snapshot[name] = np.concatenate([stripe[name][0] for stripe in stripes])
+        snapshot[name] = np.concatenate([stripe[name][-1] for stripe in stripes])
     snapshot["speed"] = np.hypot(snapshot["velocity_x"], snapshot["velocity_y"])
     return snapshot
 
@@ -68,17 +69,25 @@ def plot_stations(axes: Any, output_directory: Path) -> None:
     axes.legend(loc="lower left")
 
 
+def plot_history(axes: Any, path: Path) -> None:
+    """A history has no stations, so this takes the deepest cell."""
+    history = xarray.open_dataset(path, engine="zarr", decode_times=False)
+    axes.plot(history["time"] / 3600, history["elevation"][:, int(np.argmax(history["depth"].values))])
+    axes.set(xlabel="time (h)", ylabel="elevation of the deepest cell (m)")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("output", type=Path, help="an --output-directory or a --history")
     parser.add_argument("image", type=Path, help="file to write, such as coastal.png")
     arguments = parser.parse_args()
-    snapshot = read_snapshot(find_newest_stripes(arguments.output_directory))
+    is_history = (arguments.output / ".zgroup").exists()
+    snapshot = read_snapshot([arguments.output] if is_history else find_newest_stripes(arguments.output))
     figure, axes = plt.subplot_mosaic([[panel[0] for panel in PANELS], ["stations"] * len(PANELS)],
                                       height_ratios=[2, 1], figsize=(13, 6.2), layout="constrained")
     for variable, title, colour_map in PANELS:
         plot_map(axes[variable], snapshot, variable, title, colour_map)
-    plot_stations(axes["stations"], arguments.output_directory)
+    (plot_history if is_history else plot_stations)(axes["stations"], arguments.output)
     figure.savefig(arguments.image, dpi=90)
 
 

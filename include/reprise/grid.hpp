@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
+#include <vector>
 
 #include "reprise/data.hpp"
 
@@ -20,6 +21,15 @@ struct GridAxis {
   std::size_t ghost_width = 0;  ///< On each side of a tile.
   bool is_periodic = false;     ///< If not, the ghost cells outside the grid are zero.
   bool operator==(const GridAxis&) const = default;
+};
+
+/// How a grid of create_masked_grid or create_staggered_grid differs from that of create_grid with its axes.
+struct GridVariant {
+  /// Bit `i` is set if the tiles of axis `i` are those of one cell less, and the last one has the extra cell.
+  std::uint8_t staggered_axis_mask = 0;
+  /// For each tile of the first two axes, 1 if it is left out. Empty if none is.
+  std::vector<std::uint8_t> omitted_tiles{};
+  bool operator==(const GridVariant&) const = default;
 };
 
 enum class Stencil : std::uint8_t {

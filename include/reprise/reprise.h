@@ -193,6 +193,13 @@ const reprise_partition* reprise_create_partition(size_t element_count, size_t t
 const reprise_partition* reprise_create_partition_from_sizes(const size_t* tile_sizes, size_t tile_count);
 /// A grid of 1 to 3 axes, whose fields store ghost cells around each tile.
 const reprise_partition* reprise_create_grid(const reprise_grid_axis* axes, size_t axis_count, reprise_stencil stencil);
+/// The same without the tiles of pure land. `wet_cells` has a value for each cell of the first two axes, with the first
+/// varying fastest, and 0 for land. Ghost cells in an omitted tile are zero.
+const reprise_partition* reprise_create_masked_grid(const reprise_grid_axis* axes, size_t axis_count,
+                                                    reprise_stencil stencil, const uint8_t* wet_cells,
+                                                    size_t cell_count);
+/// The tiles of `grid` with one more point on `axis`, which the last tile along it gets: the sides of its cells.
+const reprise_partition* reprise_create_staggered_grid(const reprise_partition* grid, size_t axis);
 /// The same tiles, whose fields store a copy of member `i` of the subset list `halos` after tile `i`.
 const reprise_partition* reprise_add_ghost_cells(const reprise_partition* tiles, reprise_subset halos);
 /// The cells of `grid` from `begin` to before `end`, with the first axis varying fastest.

@@ -69,6 +69,12 @@ class Runtime {
   /// A grid of 1 to 3 axes, whose fields store ghost cells around each tile. Elements are numbered tile by tile.
   Partition create_grid(const std::vector<GridAxis>& axes, Stencil stencil = Stencil::box,
                         CallSite site = CallSite::get_current());
+  /// The same without the tiles of pure land. `wet_cells` has a value for each cell of the first two axes, with the
+  /// first varying fastest, and 0 for land. Ghost cells in an omitted tile are zero.
+  Partition create_masked_grid(const std::vector<GridAxis>& axes, std::span<const std::uint8_t> wet_cells,
+                               Stencil stencil = Stencil::box, CallSite site = CallSite::get_current());
+  /// The tiles of `grid` with one more point on `axis`, which the last tile along it gets: the sides of its cells.
+  Partition create_staggered_grid(const Partition& grid, std::size_t axis, CallSite site = CallSite::get_current());
   /// The same tiles, whose fields store a copy of subset `i` of `halos` after tile `i`.
   Partition add_ghost_cells(const Partition& tiles, SubsetList halos, CallSite site = CallSite::get_current());
   /// The cells of `grid` from `begin` to before `end`, with the first axis varying fastest.
@@ -294,6 +300,8 @@ class Runtime {
   DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch,
                                CallSite site = CallSite::get_current());
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
+  /// Returns 0 unless `grid` is a live grid.
+  std::size_t get_axis_count(const Partition& grid);
   Handle create_dynamic_mean(std::string_view name, const Partition& tiles, std::size_t component_count, CallSite site);
   void add_to_dynamic_mean(Handle mean, Handle field, const Partition& tiles, double duration, CallSite site);
   ElementType get_element_type(Handle field, CallSite site);

@@ -20,6 +20,7 @@ struct SavedField {
   ElementType type;
   std::vector<std::size_t> tile_sizes{};  ///< In bytes. Empty tiles at the end are left out.
   std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid, whose elements are numbered tile by tile.
+  GridVariant grid_variant{};
 };
 
 struct SavedFuture {

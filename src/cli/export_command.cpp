@@ -7,6 +7,7 @@
 #include "cli/checkpoint_commands.hpp"
 #include "data/ghost_layout.hpp"
 #include "reprise/saved_checkpoint.hpp"
+#include "runtime/cell_mask.hpp"
 #include "zarr/zarr_format.hpp"
 
 namespace reprise::cli {
@@ -30,16 +31,8 @@ std::string choose_array_name(const SavedField& field, const std::set<std::strin
 /// Returns `cells` of a field on a grid, counted in the order of an ordinary array.
 std::string read_grid_cells(const SavedCheckpoint& checkpoint, const SavedField& field, const GhostLayout& layout,
                             ElementRange cells) {
-  const auto width = static_cast<std::int64_t>(field.axes[0].cell_count);
-  const auto height = static_cast<std::int64_t>(field.axes.size() > 1 ? field.axes[1].cell_count : 1);
   std::vector<IndexRange> runs;
-  while (cells.begin < cells.end) {
-    const auto [row, x] = std::div(static_cast<std::int64_t>(cells.begin), width);
-    const auto [z, y] = std::div(row, height);
-    const auto length = std::min<std::int64_t>(width - x, cells.end - cells.begin);
-    layout.append_box({x, y, z}, {x + length, y + 1, z + 1}, runs);
-    cells.begin += length;
-  }
+  layout.append_cells({cells.begin, cells.end}, runs);
   // The rows of one tile are read together, since they share their blocks.
   std::vector<IndexRange> sorted_runs = runs;
   std::ranges::sort(sorted_runs, {}, &IndexRange::begin);
@@ -54,7 +47,8 @@ std::string read_grid_cells(const SavedCheckpoint& checkpoint, const SavedField&
     const auto& [begin, content] = *std::prev(span_bytes.upper_bound(run.begin));
     bytes.append(content, (run.begin - begin) * size, run.get_size() * size);
   }
-  return bytes;
+  return layout.has_omitted_tiles() ? storage::CellMask::create_for_grid(layout).expand_elements(cells, bytes, size)
+                                    : bytes;
 }
 
 std::vector<std::size_t> get_shape(const SavedField& field) {
@@ -84,7 +78,8 @@ void export_checkpoint(const std::string& run_directory, const std::string& name
   zarr::write_store(path, store, [&](std::size_t index, ElementRange elements) {
     const SavedField& field = fields[index];
     if (!field.axes.empty())
-      return read_grid_cells(checkpoint, field, layouts.try_emplace(index, field.axes, Stencil::star).first->second,
+      return read_grid_cells(checkpoint, field,
+                             layouts.try_emplace(index, field.axes, Stencil::star, field.grid_variant).first->second,
                              elements);
     return checkpoint.read_bytes(field, elements.begin * field.type.size, elements.end * field.type.size);
   });

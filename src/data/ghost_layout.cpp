@@ -44,6 +44,11 @@ std::vector<GhostLayout::Interval> GhostLayout::list_intervals(const ViewShape& 
   return intervals;
 }
 
+std::uint32_t GhostLayout::find_source_tile(const Interval& x, const Interval& y, const Interval& z) const {
+  if (!x.has_source || !y.has_source || !z.has_source) return no_tile;
+  return find_tile_at(x.source_tile + axes_[0].tile_count * (y.source_tile + axes_[1].tile_count * z.source_tile));
+}
+
 template <class Visitor>
 void GhostLayout::for_each_ghost_box(const ViewShape& shape, const Visitor& visit) const {
   if (keeps_ghost_cells()) return;
@@ -53,28 +58,40 @@ void GhostLayout::for_each_ghost_box(const ViewShape& shape, const Visitor& visi
       for (const Interval& x : intervals[0]) {
         const auto owned_count = std::ranges::count(std::array{x.is_owned, y.is_owned, z.is_owned}, true);
         const bool is_in_stencil = stencil_ == Stencil::box || owned_count == 2;
-        if (owned_count != 3) visit(x, y, z, is_in_stencil && x.has_source && y.has_source && z.has_source);
+        if (owned_count != 3) visit(x, y, z, is_in_stencil && find_source_tile(x, y, z) != no_tile);
       }
     }
   }
 }
 
-GhostLayout::GhostLayout(std::span<const GridAxis> axes, Stencil stencil)
+GhostLayout::GhostLayout(std::span<const GridAxis> axes, Stencil stencil, GridVariant variant)
     : hash_(detail::mix_hash(axes.size(), static_cast<std::uint64_t>(stencil) << 8)),
       axis_count_(axes.size()),
-      stencil_(stencil) {
+      stencil_(stencil),
+      variant_(std::move(variant)) {
   std::ranges::copy(axes, axes_.begin());
   for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
     const auto [cell_count, tile_count, ghost_width, is_periodic] = axes_[axis];
     for (const std::size_t value : {cell_count, tile_count, ghost_width, static_cast<std::size_t>(is_periodic)}) {
       hash_ = detail::mix_hash(hash_, value);
     }
-    for (std::size_t tile = 0; tile <= tile_count; ++tile) {
+    const std::size_t count = cell_count - (variant_.staggered_axis_mask >> axis & 1);
+    for (std::size_t tile = 0; tile < tile_count; ++tile)
       cuts_[axis].push_back(
-          static_cast<std::int64_t>(tile * (cell_count / tile_count) + std::min(tile, cell_count % tile_count)));
-    }
+          static_cast<std::int64_t>(tile * (count / tile_count) + std::min(tile, count % tile_count)));
+    cuts_[axis].push_back(static_cast<std::int64_t>(cell_count));
   }
-  const std::size_t tile_count = axes_[0].tile_count * axes_[1].tile_count * axes_[2].tile_count;
+  if (variant_ != GridVariant{}) {
+    hash_ = detail::mix_hash(detail::mix_hash(hash_, variant_.staggered_axis_mask),
+                             detail::hash_bytes(std::as_bytes(std::span(variant_.omitted_tiles))));
+  }
+  const std::size_t position_count = axes_[0].tile_count * axes_[1].tile_count * axes_[2].tile_count;
+  for (std::uint32_t position = 0; position < position_count && has_omitted_tiles(); ++position) {
+    const bool is_omitted = variant_.omitted_tiles[position % variant_.omitted_tiles.size()] != 0;
+    tiles_by_position_.push_back(is_omitted ? no_tile : static_cast<std::uint32_t>(tile_positions_.size()));
+    if (!is_omitted) tile_positions_.push_back(position);
+  }
+  const std::size_t tile_count = has_omitted_tiles() ? tile_positions_.size() : position_count;
   for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
     const ViewShape shape = get_shape(tile);
     std::size_t owned_count = 1;
@@ -85,8 +102,7 @@ GhostLayout::GhostLayout(std::span<const GridAxis> axes, Stencil stencil)
   for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
     std::vector<IndexRange> elements;
     for_each_ghost_box(get_shape(tile), [&](const Interval& x, const Interval& y, const Interval& z, bool has_source) {
-      const std::size_t source =
-          x.source_tile + axes_[0].tile_count * (y.source_tile + axes_[1].tile_count * z.source_tile);
+      const std::size_t source = find_source_tile(x, y, z);
       if (has_source) append_run(elements, {offsets_[source], offsets_[source + 1]});
     });
     neighborhoods_.emplace_back(std::move(elements));
@@ -103,7 +119,8 @@ ViewShape GhostLayout::get_shape(std::uint32_t tile) const {
   shape.keeps_ghost_cells = keeps_ghost_cells();
   shape.is_star = stencil_ == Stencil::star;
   shape.axis_count = static_cast<std::uint32_t>(axis_count_);
-  for (std::size_t axis = 0, rest = tile; axis < axis_count_; rest /= axes_[axis++].tile_count) {
+  for (std::size_t axis = 0, rest = has_omitted_tiles() ? tile_positions_[tile] : tile; axis < axis_count_;
+       rest /= axes_[axis++].tile_count) {
     const std::size_t coordinate = rest % axes_[axis].tile_count;
     const auto ghost_width = static_cast<std::int64_t>(axes_[axis].ghost_width);
     if (axes_[axis].tile_count > 1) shape.split_axis_mask |= 1U << axis;
@@ -154,13 +171,24 @@ void GhostLayout::append_box(ViewShape::Coordinates begin, ViewShape::Coordinate
       const std::int64_t row = y - cuts_[1][tile_y] + padding[1] + (z - cuts_[2][tile_z] + padding[2]) * height;
       const std::size_t first_tile = axes_[0].tile_count * (tile_y + axes_[1].tile_count * tile_z);
       for (std::size_t tile_x = first_tile_x; cuts_[0][tile_x] < end[0]; ++tile_x) {
+        const std::uint32_t tile = find_tile_at(first_tile + tile_x);
+        if (tile == no_tile) continue;
         const std::int64_t left = cuts_[0][tile_x];
         const std::int64_t right = cuts_[0][tile_x + 1];
-        const std::size_t origin =
-            offsets_[first_tile + tile_x] + row * (right - left + 2 * padding[0]) + padding[0] - left;
+        const std::size_t origin = offsets_[tile] + row * (right - left + 2 * padding[0]) + padding[0] - left;
         append_run(elements, {origin + std::max(left, begin[0]), origin + std::min(right, end[0])});
       }
     }
+  }
+}
+
+void GhostLayout::append_cells(IndexRange cells, std::vector<IndexRange>& elements) const {
+  while (cells.begin < cells.end) {
+    const auto [row, x] = std::div(static_cast<std::int64_t>(cells.begin), cuts_[0].back());
+    const auto [z, y] = std::div(row, cuts_[1].back());
+    const auto length = std::min(cuts_[0].back() - x, static_cast<std::int64_t>(cells.get_size()));
+    append_box({x, y, z}, {x + length, y + 1, z + 1}, elements);
+    cells.begin += length;
   }
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 /// Whether both grids give each cell the same index. It may be false although they do.
 bool has_same_numbering(const GhostLayout& left, const GhostLayout& right) {
-  return left.keeps_ghost_cells() == right.keeps_ghost_cells() &&
+  return left.keeps_ghost_cells() == right.keeps_ghost_cells() && left.get_variant() == right.get_variant() &&
          std::ranges::equal(left.get_axes(), right.get_axes(), [&](const GridAxis& axis, const GridAxis& other) {
            return axis.cell_count == other.cell_count && axis.tile_count == other.tile_count &&
                   (axis.ghost_width == other.ghost_width || !left.keeps_ghost_cells());

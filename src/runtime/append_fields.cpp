@@ -24,9 +24,10 @@ struct AppendedArray : zarr::Array {
   bool is_narrowed = false;  ///< From double to single precision.
   bool is_mean = false;
   std::string missing_marker{};  ///< The _FillValue of a mean, in double precision.
+  std::string cell_mask{};       ///< Encoded, or empty if the field has every cell.
   static auto get_fields(auto& self) {
     return std::tie(self.name, self.data_type, self.shape, self.chunk_shape, self.is_constant, self.is_narrowed,
-                    self.is_mean, self.missing_marker);
+                    self.is_mean, self.missing_marker, self.cell_mask);
   }
 };
 
@@ -82,14 +83,11 @@ double read_common_duration(const TaskContext& context, std::size_t array_count)
   return duration;
 }
 
-/// Returns the uncompressed chunk of the array `index`.
-std::string convert_chunk(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t index) {
+/// Returns the elements of view `index` as its array stores them.
+std::string convert_elements(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t index) {
   const storage::AppendedArray& array = arguments.arrays[index];
-  std::string bytes(array.get_chunk_bytes(), '\0');
-  if (!array.is_mean && !array.is_narrowed) {
-    std::ranges::copy(get_values<char>(context, index), bytes.begin());
-    return bytes;
-  }
+  if (!array.is_mean && !array.is_narrowed) return std::string(view_elements(get_values<char>(context, index)));
+  std::string bytes(get_values<double>(context, index).size() * array.get_scalar_size(), '\0');
   const double duration = array.is_mean ? read_common_duration(context, arguments.arrays.size()) : 1;
   const double marker =
       array.missing_marker.empty() ? std::nan("") : detail::load_value<double>(array.missing_marker.data());
@@ -128,13 +126,17 @@ void stage_record_part(const TaskContext& context) {
     }
   }
   for (std::size_t index = 0; index < arguments.arrays.size(); ++index) {
-    if (context.views[index].size == 0) continue;
     storage::AppendedArray array = arguments.arrays[index];
+    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, arguments.point_count);
+    if (!chunk) continue;
     if (!array.is_constant) array.record.emplace();
-    const std::string name = array.get_chunk_name(find_point_chunk(array, context.point, arguments.point_count));
+    const std::string name = array.get_chunk_name(*chunk);
     if (array.is_constant && !constants.try_add_chunk(context.record->get_output_path(), name, time)) continue;
-    add_file(name, zarr::compress_chunk(convert_chunk(context, arguments, index), array.get_scalar_size()),
-             !array.is_constant);
+    std::string bytes = convert_elements(context, arguments, index);
+    const std::size_t element_size = context.access_types[index].element.size / (array.is_narrowed ? 2 : 1);
+    if (!array.cell_mask.empty()) bytes = expand_masked_chunk(array, *chunk, array.cell_mask, bytes, element_size);
+    bytes.resize(array.get_chunk_bytes());
+    add_file(name, zarr::compress_chunk(bytes, array.get_scalar_size()), !array.is_constant);
   }
 }
 
@@ -157,6 +159,7 @@ storage::AppendedArray describe_appended_array(const detail::Frontend& frontend,
   // Coordinates are among the constants, and need their precision.
   array.is_narrowed = is_single_precision && !is_constant && array.data_type == "<f8";
   if (array.is_narrowed) array.data_type = "<f4";
+  array.cell_mask = encode_cell_mask(frontend, field.field, array);
   zarr::choose_chunk_bytes(array, record_chunk_bytes);
   array.compressor = zarr::written_compressor;
   if (!is_constant) array.record = {.dimension = history::time_name};

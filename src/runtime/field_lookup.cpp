@@ -50,7 +50,8 @@ std::optional<std::vector<std::size_t>> Runtime::find_box_shape(Handle field, Ha
   }
   std::vector<IndexRange> runs;
   grid->append_box(begin, end, runs);
-  return std::ranges::equal(runs, indices.get_runs()) ? shape : std::vector{indices.get_size()};
+  const bool is_full = std::reduce(shape.begin(), shape.end(), std::size_t{1}, std::multiplies()) == indices.get_size();
+  return is_full && std::ranges::equal(runs, indices.get_runs()) ? shape : std::vector{indices.get_size()};
 }
 
 }  // namespace reprise

@@ -9,11 +9,13 @@
 #include <cmath>
 #include <iterator>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <set>
 #include <sstream>
 
 #include "checkpoint/format.hpp"
 #include "encoding/scalars.hpp"
+#include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
 #include "zarr/chunk_reader.hpp"
 #include "zarr/store_files.hpp"
@@ -80,6 +82,8 @@ constexpr const char* stamps_key = "stamps";
 constexpr const char* record_key = "record";
 /// Likewise, with the encoded Unpacking.
 constexpr const char* unpacking_key = "unpacking";
+/// Likewise, with the encoded CellMask.
+constexpr const char* cell_mask_key = "cell-mask";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -235,9 +239,23 @@ void load_piece(const TaskContext& context) {
     if (arguments.view.is_legacy()) {
       zarr::read_range(array, piece * arguments.scalars_per_piece, destination, open_file);
     } else {
-      const zarr::Box box = zarr::PieceLayout(array, arguments.scalars_per_piece).get_box(piece);
-      unpacking ? read_packed_piece(array, box, *unpacking, destination, open_file)
-                : zarr::read_piece(array, box, destination, open_file);
+      const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
+      const zarr::Box box = layout.get_box(piece);
+      const auto read_values = [&](std::span<std::byte> values) {
+        unpacking ? read_packed_piece(array, box, *unpacking, values, open_file)
+                  : zarr::read_piece(array, box, values, open_file);
+      };
+      const auto mask = arguments.view.metadata.find(cell_mask_key);
+      if (mask == arguments.view.metadata.end()) {
+        read_values(destination);
+      } else if (!destination.empty()) {
+        const std::size_t element_size = context.access_types[0].element.size;
+        std::vector<std::byte> values(
+            std::reduce(box.shape.begin(), box.shape.end(), element_size / array.component_count, std::multiplies()));
+        read_values(values);
+        storage::decode<storage::CellMask>(mask->second)
+            .select_elements(layout.list_elements(piece), values, element_size, destination);
+      }
     }
     is_loaded = 1;
   } catch (const DifferentChunk&) {  // Node 0 loads the piece.
@@ -458,7 +476,7 @@ class ArrayLoad {
         site_(site) {
     if (match.array.encoding.is_nan_missing) nan_arguments_ = {match.array.data_type, replacement_.marker};
     arguments_.scalars_per_piece = zarr::choose_piece_size(match.array);
-    const ElementOrder order(field);
+    const ElementOrder order(frontend, field);
     const auto add_piece = [&](const std::vector<ElementRange>& elements) {
       pieces_.push_back(register_subset(frontend, order.find_field_elements(elements)));
     };
@@ -550,6 +568,8 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
     arguments.push_back(create_load_arguments(path, view, field.name, record));
     if (const auto& unpacking = arrays[arguments.size() - 1].unpacking)
       arguments.back().view.metadata[unpacking_key] = storage::encode(*unpacking);
+    if (const GhostLayout* grid = find_masked_grid(frontend, field.field))
+      arguments.back().view.metadata[cell_mask_key] = storage::encode(storage::CellMask::create_for_grid(*grid));
     names.push_back(field.name);
   }
   std::vector<std::string> stamps;

@@ -1,6 +1,9 @@
 // The calls of Runtime for partitions with ghost cells, and for tasks on their rows.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "data/names.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/internal_tasks.hpp"
@@ -57,7 +60,14 @@ Subset register_box(detail::Frontend& frontend, const std::shared_ptr<const Ghos
   }
   std::vector<IndexRange> runs;
   layout->append_box(box.begin, box.end, runs);
-  return register_subset(frontend, IndexSet(std::move(runs)), {layout, GridRegion::Kind::box, box.begin, box.end});
+  IndexSet elements(std::move(runs));
+  std::size_t cell_count = 1;
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) cell_count *= end[axis] - begin[axis];
+  if (elements.get_size() != cell_count) {
+    throw_usage_error("create_box", site,
+                      "the box has cells of an omitted tile; use a smaller box, tasks, or load_fields and save_fields");
+  }
+  return register_subset(frontend, std::move(elements), {layout, GridRegion::Kind::box, box.begin, box.end});
 }
 
 }  // namespace
@@ -114,6 +124,52 @@ Partition Runtime::create_grid(const std::vector<GridAxis>& axes, Stencil stenci
   validate_axes(axes, site);
   if (stencil > Stencil::local) throw_usage_error("create_grid", site, "the stencil is not box, star or local");
   return create_padded_partition({axes, stencil}, site);
+}
+
+Partition Runtime::create_masked_grid(const std::vector<GridAxis>& axes, std::span<const std::uint8_t> wet_cells,
+                                      Stencil stencil, CallSite site) {
+  const auto refuse_mask = [&](std::string_view cause) { throw_usage_error("create_masked_grid", site, cause); };
+  validate_axes(axes, site);
+  if (stencil > Stencil::local) refuse_mask("the stencil is not box, star or local");
+  const GhostLayout plane({axes.data(), std::min<std::size_t>(axes.size(), 2)}, Stencil::local);
+  const std::int64_t width = plane.get_cuts(0).back();
+  if (std::ssize(wet_cells) != width * plane.get_cuts(1).back()) {
+    refuse_mask(fmt::format("wet_cells has {} values, but the first two axes have {} by {} cells", wet_cells.size(),
+                            width, plane.get_cuts(1).back()));
+  }
+  GridVariant variant;
+  for (std::uint32_t tile = 0; tile + 1 < plane.get_offsets().size(); ++tile) {
+    const ViewShape shape = plane.get_shape(tile);
+    bool is_wet = false;
+    for (std::int64_t y = shape.begin[1]; y < shape.end[1] && !is_wet; ++y)
+      is_wet = std::ranges::any_of(wet_cells.subspan(y * width + shape.begin[0], shape.end[0] - shape.begin[0]),
+                                   std::identity());
+    variant.omitted_tiles.push_back(is_wet ? 0 : 1);
+  }
+  if (std::ranges::count(variant.omitted_tiles, 0) == 0) refuse_mask("wet_cells has no wet cell");
+  if (std::ranges::count(variant.omitted_tiles, 1) == 0) variant.omitted_tiles.clear();
+  return create_padded_partition({axes, stencil, std::move(variant)}, site);
+}
+
+Partition Runtime::create_staggered_grid(const Partition& grid, std::size_t axis, CallSite site) {
+  const auto refuse_axis = [&](std::string_view cause) { throw_usage_error("create_staggered_grid", site, cause); };
+  const std::shared_ptr<const GhostLayout> layout = frontend_->registry.find_layout(grid.padded_list_.handle);
+  if (!layout || layout->get_axes().empty()) refuse_axis("the partition is not a grid, or was destroyed");
+  std::vector<GridAxis> axes(layout->get_axes().begin(), layout->get_axes().end());
+  GridVariant variant = layout->get_variant();
+  if (axis >= axes.size()) refuse_axis(fmt::format("the grid has {} axes, and lacks the given one", axes.size()));
+  if (axes[axis].is_periodic)
+    refuse_axis("the axis is periodic, so it has as many sides as cells; use the grid itself");
+  if ((variant.staggered_axis_mask >> axis & 1) != 0) refuse_axis("the axis is staggered already");
+  ++axes[axis].cell_count;
+  variant.staggered_axis_mask |= 1U << axis;
+  validate_axes(axes, site);
+  return create_padded_partition({axes, layout->get_stencil(), std::move(variant)}, site);
+}
+
+std::size_t Runtime::get_axis_count(const Partition& grid) {
+  const std::shared_ptr<const GhostLayout> layout = frontend_->registry.find_layout(grid.padded_list_.handle);
+  return layout ? layout->get_axes().size() : 0;
 }
 
 Partition Runtime::add_ghost_cells(const Partition& tiles, SubsetList halos, CallSite site) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "checkpoint/format.hpp"
 #include "runtime/store_layout.hpp"
@@ -18,12 +19,16 @@ struct SaveArguments {
   std::uint64_t point_count = 1;
   std::vector<SavedArray> arrays;
   zarr::MetadataFiles metadata;
+  std::deque<std::string> expanded_chunks{};  ///< Only in a task.
   static auto get_fields(auto& self) { return std::tie(self.point_count, self.arrays, self.metadata); }
 };
 
 }  // namespace storage
 
 namespace {
+
+/// After an array's name, the entry of the metadata with its encoded CellMask. It is not a file.
+constexpr const char* mask_suffix = "/.mask";
 
 void list_files(const TaskContext& context, std::string_view encoded_arguments) {
   auto& part = *static_cast<DirectoryPart*>(context.user_data);
@@ -32,15 +37,21 @@ void list_files(const TaskContext& context, std::string_view encoded_arguments) 
   part.owner = arguments;
   part.point_count = arguments->point_count;
   if (context.point == 0) {
-    for (const auto& [name, text] : arguments->metadata) part.files.push_back({name, text});
+    for (const auto& [name, text] : arguments->metadata) {
+      if (!name.ends_with(mask_suffix)) part.files.push_back({name, text});
+    }
   }
   for (std::size_t index = 0; index < context.views.size(); ++index) {
     const storage::SavedArray& array = arguments->arrays[index];
-    const std::string_view bytes(static_cast<const char*>(context.views[index].data),
-                                 context.views[index].size * context.access_types[index].element.size);
-    if (bytes.empty()) continue;
-    const std::size_t chunk = find_point_chunk(array, context.point, part.point_count);
-    part.files.push_back({array.get_chunk_name(chunk), bytes, array.get_chunk_bytes() - bytes.size()});
+    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, part.point_count);
+    if (!chunk) continue;
+    const std::size_t element_size = context.access_types[index].element.size;
+    std::string_view bytes(static_cast<const char*>(context.views[index].data),
+                           context.views[index].size * element_size);
+    if (const auto mask = arguments->metadata.find(array.name + mask_suffix); mask != arguments->metadata.end())
+      bytes = arguments->expanded_chunks.emplace_back(
+          expand_masked_chunk(array, *chunk, mask->second, bytes, element_size));
+    part.files.push_back({array.get_chunk_name(*chunk), bytes, array.get_chunk_bytes() - bytes.size()});
   }
 }
 
@@ -96,6 +107,8 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     }
   });
   for (const zarr::Array& array : store.arrays) {
+    if (std::string mask = encode_cell_mask(*frontend_, fields[arguments.arrays.size()].field, array); !mask.empty())
+      arguments.metadata[array.name + mask_suffix] = std::move(mask);
     arguments.arrays.push_back({array});
     arguments.point_count = std::max(arguments.point_count, array.get_chunk_count());
   }

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "checkpoint/format.hpp"
+#include "runtime/cell_mask.hpp"
+
 namespace reprise {
 namespace {
 
@@ -11,7 +14,7 @@ SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const
                              const zarr::Array& array, std::size_t point_count, CallSite site) {
   std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
   std::vector<Subset> members(point_count, subsets.front());
-  const ElementOrder order(field);
+  const ElementOrder order(frontend, field);
   const std::size_t chunk_count = array.get_chunk_count();
   const std::size_t length = array.get_chunk_length();
   for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
@@ -56,6 +59,26 @@ std::vector<std::size_t> get_grid_shape(const FieldEntry& field) {
   return shape;
 }
 
+const GhostLayout* find_masked_grid(const detail::Frontend& frontend, Handle field) {
+  const std::uint32_t key = frontend.registry.find_field_key(field);
+  const GhostLayout* layout = key == 0 ? nullptr : frontend.registry.get_field(key).ghost_layout.get();
+  return layout != nullptr && layout->has_omitted_tiles() ? layout : nullptr;
+}
+
+std::string encode_cell_mask(const detail::Frontend& frontend, Handle field, const zarr::Array& array) {
+  const GhostLayout* grid = find_masked_grid(frontend, field);
+  if (grid == nullptr) return "";
+  return storage::encode(storage::CellMask::create_for_grid(*grid, zarr::find_missing_marker(array).value_or("")));
+}
+
+std::string expand_masked_chunk(const zarr::Array& array, std::size_t chunk, std::string_view mask,
+                                std::string_view elements, std::size_t element_size) {
+  const std::size_t length = array.get_chunk_bytes() / element_size;
+  const std::size_t cell_count = array.get_scalar_count() * array.get_scalar_size() / element_size;
+  return storage::decode<storage::CellMask>(mask).expand_elements(
+      {chunk * length, std::min((chunk + 1) * length, cell_count)}, elements, element_size);
+}
+
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
   for (NamedField& field : fields) {
     const std::uint32_t key = frontend.registry.find_field_key(field.field);
@@ -68,6 +91,7 @@ std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, st
       shape.insert(shape.begin(), axis.cell_count);
     }
     if (field.shape.empty()) field.shape = shape;
+    if (layout->has_omitted_tiles()) continue;
     std::vector<IndexRange> runs;
     layout->append_box(whole.begin, whole.end, runs);
     for (const IndexRange run : runs) field.order.push_back({run.begin, run.end});
@@ -80,6 +104,12 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
   if (key == 0) throw Error(fmt::format("the field of \"{}\" was destroyed or never created", field.name));
   const FieldEntry& entry = frontend.registry.get_field(key);
   std::size_t element_count = field.order.empty() ? entry.offsets.back() : 0;
+  if (find_masked_grid(frontend, field.field) != nullptr) {
+    if (!field.order.empty())
+      throw Error(fmt::format("\"{}\" is on a grid with omitted tiles, so it cannot have an order", field.name));
+    element_count = 1;
+    for (const std::size_t length : get_grid_shape(entry)) element_count *= length;
+  }
   for (const ElementRange range : field.order) {
     if (range.begin > range.end || range.end > entry.offsets.back()) {
       throw Error(fmt::format("the order of \"{}\" has the range from {} to {}, but the field has {} elements",
@@ -120,7 +150,8 @@ zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField 
 ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
                                     std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site) {
   const auto get_layout = [&](std::size_t index) {
-    return std::pair(arrays[index].get_element_count(), arrays[index].get_chunk_length());
+    return std::tuple(arrays[index].get_element_count(), arrays[index].get_chunk_length(),
+                      find_masked_grid(frontend, fields[index].field));
   };
   ChunkAccesses chunks;
   for (std::size_t index = 0; index < fields.size(); ++index) {
@@ -131,15 +162,20 @@ ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend
   return chunks;
 }
 
-ElementOrder::ElementOrder(const NamedField& field) : ranges_(field.order) {
+ElementOrder::ElementOrder(const detail::Frontend& frontend, const NamedField& field)
+    : masked_grid_(find_masked_grid(frontend, field.field)), ranges_(field.order) {
   for (const ElementRange range : ranges_) offsets_.push_back(offsets_.back() + range.end - range.begin);
 }
 
 IndexSet ElementOrder::find_field_elements(std::span<const ElementRange> array_elements) const {
   std::vector<IndexRange> runs;
   for (const ElementRange range : array_elements) append_run(runs, {range.begin, range.end});
-  if (ranges_.empty()) return IndexSet(std::move(runs));
+  if (ranges_.empty() && masked_grid_ == nullptr) return IndexSet(std::move(runs));
   std::vector<IndexRange> field_runs;
+  if (masked_grid_ != nullptr) {
+    for (const IndexRange run : runs) masked_grid_->append_cells(run, field_runs);
+    return IndexSet(std::move(field_runs));
+  }
   for_each_tile_run(runs, offsets_, [&](std::uint32_t index, IndexRange run) {
     const std::size_t begin = ranges_[index].begin + run.begin - offsets_[index];
     append_run(field_runs, {begin, begin + run.get_size()});

@@ -23,7 +23,16 @@ inline SubsetList get_owned_cells(const Partition& tiles) {
 /// Returns the row-major shape of a field on a grid, and otherwise an empty one.
 std::vector<std::size_t> get_grid_shape(const FieldEntry& field);
 
+/// Returns the grid of `field` if that has omitted tiles, and otherwise null.
+const GhostLayout* find_masked_grid(const detail::Frontend& frontend, Handle field);
+/// Returns the encoded CellMask with which a task reads or writes the `array` of `field`, or nothing if it needs none.
+std::string encode_cell_mask(const detail::Frontend& frontend, Handle field, const zarr::Array& array);
+/// Returns the elements of `chunk` of `array`, given those that a field with the encoded `mask` has of it.
+std::string expand_masked_chunk(const zarr::Array& array, std::size_t chunk, std::string_view mask,
+                                std::string_view elements, std::size_t element_size);
+
 /// Gives each field of a grid that has no order the order of the whole grid, and its shape unless it has one.
+/// A grid with omitted tiles gets no order.
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields);
 
 /// Returns the array that `field` is saved as. Throws Error if its members contradict the field.
@@ -46,17 +55,21 @@ ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend
                                     std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site);
 
 /// The chunk of `array` that `point` of such a launch reads, if it reads one.
-inline std::size_t find_point_chunk(const zarr::Array& array, std::size_t point, std::size_t point_count) {
-  return zarr::divide_rounding_up(point * array.get_chunk_count(), point_count);
+inline std::optional<std::size_t> find_point_chunk(const zarr::Array& array, std::size_t point,
+                                                   std::size_t point_count) {
+  const std::size_t chunk_count = array.get_chunk_count();
+  const std::size_t chunk = zarr::divide_rounding_up(point * chunk_count, point_count);
+  return chunk < chunk_count && chunk * point_count / chunk_count == point ? std::optional(chunk) : std::nullopt;
 }
 
 /// Maps the elements of an array to those of its field, which must outlive this.
 class ElementOrder {
  public:
-  explicit ElementOrder(const NamedField& field);
+  ElementOrder(const detail::Frontend& frontend, const NamedField& field);
   [[nodiscard]] IndexSet find_field_elements(std::span<const ElementRange> array_elements) const;
 
  private:
+  const GhostLayout* masked_grid_;
   std::span<const ElementRange> ranges_;
   std::vector<std::size_t> offsets_{0};  ///< Of each range in the array, and then the array's element count.
 };

@@ -21,7 +21,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statistics, tasks_issued, tasks_analyzed, tas
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSample, position, argument_digest, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridAxis, cell_count, tile_count, ghost_width, is_periodic)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedFieldEntry, slot, name, type, axes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridVariant, staggered_axis_mask, omitted_tiles)
+
+static void to_json(nlohmann::json& document, const SavedFieldEntry& field) {
+  document = {{"slot", field.slot}, {"name", field.name}, {"type", field.type}, {"axes", field.axes}};
+  if (field.grid_variant != GridVariant{}) document["grid_variant"] = field.grid_variant;
+}
+static void from_json(const nlohmann::json& document, SavedFieldEntry& field) {
+  field = {document.at("slot"), document.at("name"), document.at("type").get<ElementType>(), document.at("axes"),
+           document.value("grid_variant", GridVariant{})};
+}
 
 namespace {
 

@@ -63,6 +63,7 @@ struct SavedFieldEntry {
   std::string name;
   ElementType type;
   std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid.
+  GridVariant grid_variant{};
 };
 
 /// Where the relative paths of the output files start. Both are empty if that is the agent's working directory.

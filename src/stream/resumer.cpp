@@ -111,8 +111,10 @@ CheckpointMetadata Resumer::create_metadata() const {
   for (const Handle handle : stream_.registry.list_live_fields()) {
     const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
     metadata.fields.push_back({field.slot, field.name, field.type});
-    if (field.ghost_layout && !field.ghost_layout->keeps_ghost_cells())
+    if (field.ghost_layout && !field.ghost_layout->keeps_ghost_cells()) {
       std::ranges::copy(field.ghost_layout->get_axes(), std::back_inserter(metadata.fields.back().axes));
+      metadata.fields.back().grid_variant = field.ghost_layout->get_variant();
+    }
   }
   metadata.digest_before_request = digest_before_request_;
   metadata.legacy_end_position = stream_.legacy_end_position;

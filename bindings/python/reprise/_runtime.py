@@ -79,6 +79,12 @@ def convert_fields(fields: Mapping[str, Field | StoredField], is_before_upgrade:
     return converted
 
 
+def convert_stencil(stencil: str) -> int:
+    if stencil not in STENCILS:
+        raise ValueError(f"stencil is {stencil!r}, expected one of {STENCILS}")
+    return STENCILS.index(stencil)
+
+
 def list_futures(futures: Future | Sequence[Future]) -> list[Future]:
     listed = [futures] if isinstance(futures, Future) else list(futures)
     if len({future.dtype for future in listed}) != 1:
@@ -168,9 +174,13 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
     def create_grid(self, axes: Sequence[GridAxis], stencil: Literal["box", "star", "local"] = "box") -> Partition:
         """A grid with ghost cells. The axes are in NumPy's order, so the last varies fastest."""
-        if stencil not in STENCILS:
-            raise ValueError(f"stencil is {stencil!r}, expected one of {STENCILS}")
-        return self._create_grid(axes, STENCILS.index(stencil))
+        return self._create_grid(axes, convert_stencil(stencil))
+
+    def create_masked_grid(self, axes: Sequence[GridAxis], wet_cells: ArrayLike,
+                           stencil: Literal["box", "star", "local"] = "box") -> Partition:
+        """A grid without the tiles of pure land. `wet_cells` has a truth value for each cell of the last two axes."""
+        mask = np.ascontiguousarray(wet_cells, bool)
+        return self._create_masked_grid(axes, mask.view(np.uint8), convert_stencil(stencil))
 
     def create_subset(self, indices: ArrayLike) -> Subset:
         """Takes one list of flat indices, which may be the only member of the result of numpy.nonzero."""

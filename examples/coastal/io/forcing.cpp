@@ -70,22 +70,19 @@ ForcingRecord evaluate_record(const ForcingOptions& options, double time) {
 }
 
 Forcing evaluate_forcing(const ForcingOptions& options, double time, double step_duration) {
-  constexpr double air_to_water_density_ratio = 1.225 / 1025;
   const ForcingRecord start = evaluate_record(options, time);
-  const double wind_speed = std::sqrt(start.wind_x * start.wind_x + start.wind_y * start.wind_y);
-  const double drag_coefficient = std::min(0.75e-3 + 0.067e-3 * wind_speed, 3.5e-3);  // Garratt (1977), capped.
-  const double scale = air_to_water_density_ratio * drag_coefficient * wind_speed;
+  const double scale = compute_stress_factor(start.wind_x, start.wind_y);
   return {start.elevation, evaluate_record(options, time + step_duration).elevation, scale * start.wind_x,
           scale * start.wind_y};
 }
 
 ForcingRange compute_forcing_range(const ForcingOptions& options) {
   const auto is_positive = [](double discharge) { return discharge > 0; };
-  const bool has_river = std::ranges::any_of(options.discharges, is_positive);
+  const bool is_driven = std::ranges::any_of(options.discharges, is_positive) || !options.wind_field.empty();
   if (options.series.empty()) {
-    return {-options.tide_amplitude, options.tide_amplitude, has_river || options.wind[0] != 0 || options.wind[1] != 0};
+    return {-options.tide_amplitude, options.tide_amplitude, is_driven || options.wind[0] != 0 || options.wind[1] != 0};
   }
-  ForcingRange range{0, 0, has_river};
+  ForcingRange range{0, 0, is_driven};
   for (const ForcingSeries& series : options.series) {
     const auto [lowest, highest] = std::ranges::minmax_element(series.records, {}, &ForcingRecord::elevation);
     range.minimum_elevation += lowest->elevation;

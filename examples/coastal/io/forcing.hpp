@@ -4,7 +4,9 @@
 // the records that the run has reached, and a resume accepts a file whose later rows differ.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,6 +37,7 @@ struct ForcingOptions {
   std::array<double, 2> wind{4, 3};
   std::vector<ForcingSeries> series{};  ///< They replace the tide and the wind. Their rivers count in this order.
   std::vector<double> discharges{};     ///< Constant ones, if `series` has none.
+  std::string wind_field{};             ///< The pattern of the files with a gridded wind, or empty.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;
@@ -44,6 +47,14 @@ std::vector<ForcingRecord> create_surge_records();
 
 /// A Taylor series, because libm selects its implementation by processor and nodes must agree on every bit.
 double compute_sine(double angle);
+
+/// The wind stress over the water's density is this times the wind.
+inline double compute_stress_factor(double wind_x, double wind_y) {
+  constexpr double air_to_water_density_ratio = 1.225 / 1025;
+  const double wind_speed = std::sqrt(wind_x * wind_x + wind_y * wind_y);
+  const double drag_coefficient = std::min(0.75e-3 + 0.067e-3 * wind_speed, 3.5e-3);  // Garratt (1977), capped.
+  return air_to_water_density_ratio * drag_coefficient * wind_speed;
+}
 
 std::size_t count_discharges(const ForcingOptions& options);
 /// Both throw InputError if a series does not cover the time, or has a gap there.

@@ -23,6 +23,9 @@ using SnapshotWriter =
 SnapshotWriter create_snapshot_writer(reprise::Runtime& runtime, const MeshFields& mesh, SnapshotFormat format,
                                       double start_date);
 
+/// Appends each snapshot to the one store whose path is the stem. Blocks as create_zarr_writer() does.
+SnapshotWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date);
+
 /// Writes STEM.nc or, for each of several stripes of tiles, the complete UGRID file STEM_STRIPE.nc.
 SnapshotWriter create_netcdf_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units);
 /// Writes STEM.zarr, to which every node contributes. Blocks to count the nodes of each tile.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "io/connected_topology.hpp"
+#include "io/dates.hpp"
 #include "io/snapshots.hpp"
 
 namespace coastal::io {
@@ -29,8 +30,9 @@ void compute_topology(Write<FaceNodes> face_nodes, Write<double> node_x, Write<d
 
 class ZarrWriter {
  public:
-  ZarrWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::string time_units)
+  ZarrWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::string time_units, bool is_history)
       : runtime_(runtime),
+        is_history_(is_history),
         mesh_(mesh),
         time_units_(std::move(time_units)),
         patch_corners_(runtime.read(mesh.patch_corners[mesh.all_patch_corners])),
@@ -48,8 +50,10 @@ class ZarrWriter {
 
   void operator()(const std::string& stem, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
     add_variable<int>("mesh", scalar_tiles_, {"one"}, describe_mesh());
-    const auto time = add_variable<double>("time", scalar_tiles_, {"time"}, describe_time(time_units_));
-    runtime_.write(time[scalar_tiles_[0]], {&flow.time, 1});
+    if (!is_history_) {
+      const auto time = add_variable<double>("time", scalar_tiles_, {"time"}, describe_time(time_units_));
+      runtime_.write(time[scalar_tiles_[0]], {&flow.time, 1});
+    }
     const auto face_nodes =
         add_variable<FaceNodes>("face_nodes", mesh_.cell_tiles, {"face", "face_corner"}, describe_face_nodes());
     const auto node_x =
@@ -71,13 +75,26 @@ class ZarrWriter {
       runtime_.launch_index<compute_face_values>(mesh_.tile_count, variable, flow.flow[tiles], masses[tiles],
                                                  mesh_.cells[tiles], values[tiles]);
     }
-    runtime_.save_fields(stem + ".zarr", variables_, describe_snapshot());
+    is_history_ ? append_record(stem, flow.time)
+                : runtime_.save_fields(stem + ".zarr", variables_, describe_snapshot());
     for (const reprise::NamedField& variable : std::exchange(variables_, {})) {
       runtime_.destroy_dynamic_field(variable.field, reprise::CallSite::get_current());
     }
   }
 
  private:
+  void append_record(const std::string& path, double time) {
+    reprise::HistoryOptions options{
+        .time_units = time_units_, .calendar = "proleptic_gregorian", .attributes = describe_snapshot()};
+    std::vector<reprise::NamedField> fields;
+    for (reprise::NamedField variable : variables_) {
+      const bool has_time = std::erase(variable.dimensions, "time") != 0;
+      variable.shape.clear();
+      (has_time ? fields : options.constants).push_back(std::move(variable));
+    }
+    runtime_.append_fields(path, fields, time, options);
+  }
+
   template <class T>
   reprise::Field<T> add_variable(const std::string& name, const reprise::Partition& tiles,
                                  const std::vector<std::string>& dimensions, const reprise::Attributes& attributes) {
@@ -87,6 +104,7 @@ class ZarrWriter {
   }
 
   reprise::Runtime& runtime_;
+  bool is_history_;
   const MeshFields& mesh_;
   std::string time_units_;
   std::vector<CornerIndices> patch_corners_;
@@ -100,7 +118,11 @@ class ZarrWriter {
 }  // namespace
 
 SnapshotWriter create_zarr_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units) {
-  return ZarrWriter(runtime, mesh, time_units);
+  return ZarrWriter(runtime, mesh, time_units, false);
+}
+
+SnapshotWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date) {
+  return ZarrWriter(runtime, mesh, "seconds since " + format_date(start_date), true);
 }
 
 }  // namespace coastal::io

@@ -1,0 +1,79 @@
+// The examples that read forcing and write a history, against their sequential runs.
+#include "packaging/installed_package.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using ModelData = InstalledPackage;
+
+TEST_F(ModelData, TheFortranBasinSurvivesAKillAndIsExtendedOnOtherNodes) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+$python $source/examples/basin/write_wind.py
+$build/bin/basin 400 > expected; mv basin.zarr expected.zarr
+# The first process of rank 0 is killed at its 20th rename, while it appends a record.
+cat > wrapper <<'END'
+mkdir started/$PPID 2> /dev/null || exec "$@"
+exec strace -f -o /dev/null -e trace=/^rename -e inject=/^rename:signal=KILL:when=20 "$@"
+END
+mkdir started
+REPRISE_DIRECT_PATHS=started reprise run --nodes 3 --workers 1 --standby off --run-directory run --report report.json -- \
+  sh wrapper $build/bin/basin 300 > /dev/null
+jq '.recoveries | length' report.json
+reprise run --nodes 2 --workers 2 --run-directory run --resume -- $build/bin/basin 400 | diff expected -
+diff -r expected.zarr basin.zarr
+reprise export --run-directory run export.zarr > /dev/null
+cut -d , -f 1 expected
+$python - <<'END'
+import numpy, xarray
+history, state = xarray.open_zarr("basin.zarr"), xarray.open_zarr("export.zarr")
+print(history.u.shape, history.time.values[-1].astype("M8[h]"), float(history.u.max()) > 0.1)
+print(numpy.array_equal(history.wet.fillna(0), state.wet), state.u.shape)
+END)script");
+  EXPECT_EQ(output, "1\n22 tiles\n(11, 8, 64, 97) 2024-03-03T18 True\nTrue (8, 64, 97)\n");
+}
+
+TEST_F(ModelData, CoastalInterpolatesAWindFieldAndWritesAHistory) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > basin.14 <<'END'
+a closed basin across the prime meridian
+2 4
+1 -0.4 50.0 20
+2 0.4 50.0 20
+3 0.4 50.5 20
+4 -0.4 50.5 20
+1 3 1 2 3
+2 3 1 3 4
+END
+$python - <<'END'
+import numpy, xarray
+latitude, longitude = numpy.arange(52, 48, -0.25), numpy.arange(0, 360, 0.25)
+east = 10 + 8 * ((longitude + 180) % 360 - 180) + 12 * (latitude[:, None] - 50)
+wind = {name: (("valid_time", "latitude", "longitude"), numpy.array([values] * 3, "f4"), {"units": "m s**-1"})
+        for name, values in (("u10", east), ("v10", 0 * east))}
+time = numpy.datetime64("2024-03-01T06", "ns") + numpy.arange(3) * numpy.timedelta64(1, "D")
+xarray.Dataset(wind, {"valid_time": time, "latitude": latitude, "longitude": longitude}).to_netcdf("era5.nc")
+END
+model="coastal --mesh basin.14 --refine 4 --tiles 6 --tide-amplitude 0 --wind-field era5.nc --snapshot-interval 20"
+$model --steps 1 --history first.zarr > /dev/null
+$model --steps 70 --history history.zarr > /dev/null; mv history.zarr expected.zarr
+options="--workers 1 --run-directory run --output-location coordinator"
+reprise run --nodes 3 $options -- $model --steps 50 --history history.zarr > /dev/null
+reprise run --nodes 2 $options --resume -- $model --steps 70 --history history.zarr > /dev/null
+diff -r expected.zarr history.zarr
+MPLCONFIGDIR=. $python $source/examples/coastal/plot_output.py history.zarr plot.png; test -s plot.png
+coastal --wind-field era5.nc 2> errors > /dev/null || grep -o 'the mesh is Cartesian' errors
+$python - <<'END'
+import numpy, xarray
+history, first = xarray.open_zarr("history.zarr"), xarray.open_zarr("first.zarr", decode_times=False)
+print(history.elevation.shape, history.time.encoding["units"], history.mesh.cf_role)
+x, y = (first[name].values[first.face_nodes.values].mean(1) for name in ("node_x", "node_y"))
+wind = 10 + 8 * x + 12 * (y - 50)
+expected = float(first.time[0]) * 1.225 / 1025 * (0.75e-3 + 0.067e-3 * wind) * wind**2 / 20
+print(numpy.allclose(first.velocity_x[0], expected, rtol=1e-4, atol=0))
+END)script");
+  EXPECT_THAT(output, ::testing::MatchesRegex(
+                          "the mesh is Cartesian\n.4, 512. seconds since 2024-03-01.06:00:00 mesh_topology\nTrue\n"));
+}
+
+}  // namespace
+}  // namespace reprise::testing
