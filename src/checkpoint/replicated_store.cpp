@@ -124,6 +124,7 @@ std::vector<StoragePeer> ReplicatedStore::list_holders(std::span<const Pack> pac
       if (entry != peer_indices_.end()) indices.insert(entry->second);
     }
   }
+  has_spare_holder_ |= !indices.empty() && *indices.rbegin() >= options_.members.size();
   std::vector<StoragePeer> holders(indices.size());
   std::ranges::transform(indices, holders.begin(), [&](std::size_t index) { return peers[index]; });
   return holders;
@@ -135,7 +136,7 @@ bool ReplicatedStore::has_enough_holders(const Pack& pack) {
 }
 
 Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
-  if (are_spares_required_) are_peers_current_ = false;
+  if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
   bool is_forwarding = false;
   while (true) {
@@ -212,7 +213,7 @@ std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> s
 }
 
 bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified) {
-  if (are_spares_required_) are_peers_current_ = false;
+  if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   std::vector<StoragePeer> servers = list_holders(packs);
   if (are_own_copies_verified)
     std::erase_if(servers, [this](const StoragePeer& peer) { return peer.id == get_self().id; });
@@ -223,7 +224,7 @@ bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_ow
 }
 
 bool ReplicatedStore::verify_copies(Pack& pack) {
-  if (are_spares_required_) are_peers_current_ = false;
+  if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   const std::vector<StoragePeer> servers = list_holders({&pack, 1});
   const auto replies = call_servers(servers, Operation::verify_packs, encode(std::vector{pack}));
   pack.holders.clear();

@@ -104,7 +104,8 @@ class ReplicatedStore {
   std::size_t required_copy_count_;
   /// The members are too few or too close together, so the placement changes as spares come and go.
   bool are_spares_required_ = !placement_.are_members_sufficient();
-  bool should_compress_;  ///< Copies cross a network.
+  bool has_spare_holder_ = false;  ///< Some copy has been on a spare, which may begin to leave at any time.
+  bool should_compress_;           ///< Copies cross a network.
   const std::vector<StoragePeer>& peers_ = placement_.get_peers();
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   std::vector<StoragePeer> leaving_spares_;

@@ -244,6 +244,21 @@ TEST(DiskFaultTest, SparesHoldTheCopiesOfASingleWorker) {
   expect_complete_run(run, 2, 3);
 }
 
+TEST(DiskFaultTest, TwoCheckpointsRebuildTheCopiesOfALeavingSpareThatWasAMember) {
+  SimulatedRun run({.workload = {.constant_tile_bytes = 20'000, .log_bytes_per_step = storage::log_block_bytes}});
+  run.start_epoch({0, 1, 2});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.start_epoch({0, 1, 3}, {2});
+  ASSERT_TRUE(run.run_to_step(3));
+  run.mark_as_leaving(2);
+  for (const std::uint64_t step : {4, 5}) ASSERT_TRUE(run.run_to_step(step));
+  for (const NodeId id : {0, 1, 3}) {
+    const auto files = run.list_files(id);
+    for (const std::string& name : run.list_referenced_packs())
+      EXPECT_TRUE(files.contains(Path(store_directory) / name)) << name << " on node " << id;
+  }
+}
+
 TEST(DiskFaultTest, CopiesOfUnchangedDataLostWithinAnEpochAreRebuilt) {
   SimulatedRun run({.workload = {.constant_tile_bytes = 20'000, .log_bytes_per_step = storage::log_block_bytes}});
   run.start_epoch({0, 1, 2, 3});

@@ -109,16 +109,16 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
     if (nodes_[id].server == nullptr) start_agent(id);
   }
   agent_count_ = agents.size();
-  const auto peers = list_peers(agents);
-  VoterSet voters{members};
+  peers_ = list_peers(agents);
+  voters_ = {members};
   if (options_.agent_count != 0) {
-    voters.ids.resize(options_.agent_count);
-    std::iota(voters.ids.begin(), voters.ids.end(), 0);
+    voters_.ids.resize(options_.agent_count);
+    std::iota(voters_.ids.begin(), voters_.ids.end(), 0);
   }
-  std::ranges::sort(voters.ids);
+  std::ranges::sort(voters_.ids);
   for (const NodeId id : agents) {
     ASSERT_TRUE(simulation.run_until([&] { return nodes_[id].server != nullptr; }, run_timeout));
-    nodes_[id].server->set_membership(epoch_, peers, {{voters}});
+    nodes_[id].server->set_membership(epoch_, peers_, {{voters_}});
   }
 
   StorageClientOptions options;
@@ -260,6 +260,11 @@ bool SimulatedRun::finish_run() {
   simulation.get_scheduler().notify(waiters_);
   simulation.run_until([&] { return is_interrupted || finished_count_ == members_.size(); }, run_timeout);
   return finished_count_ == members_.size();
+}
+
+void SimulatedRun::mark_as_leaving(NodeId id) {
+  std::ranges::find(peers_, id, &StoragePeer::id)->is_leaving = true;
+  for (const StoragePeer& peer : peers_) nodes_[peer.id].server->set_membership(epoch_, peers_, {{voters_}});
 }
 
 void SimulatedRun::lose_power(NodeId id) {

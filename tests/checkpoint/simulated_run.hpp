@@ -46,6 +46,8 @@ class SimulatedRun {
   bool finish_run();
   /// Does what the agents do after a successful run.
   void release_outputs();
+  /// Tells all servers of the epoch that the spare `id` is being drained.
+  void mark_as_leaving(NodeId id);
   void lose_power(NodeId id);
   void lose_all_power();
   void set_paused(NodeId id, bool is_paused);
@@ -100,6 +102,8 @@ class SimulatedRun {
   simulation::Machine& file_server_;
   std::deque<Node> nodes_;
   std::vector<NodeId> members_;
+  std::vector<StoragePeer> peers_;  ///< The members, and then the spares.
+  VoterSet voters_;
   std::size_t agent_count_ = 0;
   std::uint64_t epoch_ = 0;
   std::uint64_t released_epoch_ = 0;
