@@ -22,7 +22,7 @@ execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=include OUTPU
                 OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
 file(REAL_PATH ${CMAKE_Fortran_COMPILER} fortran_compiler)
 cmake_path(GET fortran_compiler PARENT_PATH fortran_compiler_directory)
-find_file(fortran_binding_header ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
+find_file(fortran_binding_header ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH NO_CMAKE_FIND_ROOT_PATH
           PATHS ${fortran_include_directory} ${fortran_compiler_directory}/../include/flang)
 configure_file(${fortran_binding_header} include/ISO_Fortran_binding.h COPYONLY)
 target_include_directories(reprise_fortran_bindings SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
