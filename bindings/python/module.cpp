@@ -389,17 +389,6 @@ void define_future_calls(RuntimeClass& type) {
            });
 }
 
-/// Returns whether the caller is a task that sees an earlier value of the environment variable `name`, and that value.
-std::pair<bool, std::optional<py::bytes>> find_launch_variable(const std::string& name) {
-  const char* present_value = nullptr;
-  for (char** assignment = environ; assignment != nullptr && *assignment != nullptr; ++assignment) {
-    if (present_value == nullptr && std::string_view(*assignment).starts_with(name + '='))
-      present_value = *assignment + name.size() + 1;
-  }
-  const char* value = std::getenv(name.c_str());
-  return {value != present_value, value != nullptr ? std::optional(py::bytes(value)) : std::nullopt};
-}
-
 }  // namespace
 }  // namespace reprise::python
 
@@ -427,7 +416,7 @@ PYBIND11_MODULE(_reprise, module) {
     });
   });
   module.def("prepare_netcdf_import", &prepare_netcdf_import);
-  module.def("find_launch_variable", &find_launch_variable);
+  module.def("check_variable", [](const std::string& name) { return std::getenv(name.c_str()) != nullptr; });
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(
       "declare_input_file", [](const std::string& path) { declare_input_file(path); },

@@ -139,7 +139,9 @@ class Collector {
   /// Erases the `stores` and `files` that an earlier collection has restored for good.
   void restore_outputs(std::vector<OutputRecord>& stores, std::vector<OutputRecord>& files,
                        const std::map<std::string, Path>& first_paths) {
-    CollectedFiles collected(run_directory_, run_id_, record_->id.position);
+    // An extension resumes before the call that has finished the run, and may change an output at that position.
+    const bool is_after_finish = record_->id.kind == CheckpointKind::after_finish;
+    CollectedFiles collected(run_directory_, run_id_, record_->id.position - (is_after_finish ? 1 : 0));
     if (!collected.is_empty() && !machines_[0].has_rank_zero)
       collected.apply_changes(read_final_changes(machines_), files, get_backup_directory());
     if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())

@@ -39,9 +39,6 @@ inline constexpr std::uint64_t unknown_size = ~std::uint64_t{0};
 /// the runtime's. It is the signal that the kernel sends by default.
 inline constexpr int program_descriptor_signal = SIGIO;
 
-/// See replaced_mappings.hpp. A process ignores it by default.
-inline constexpr int remapping_signal = SIGURG;
-
 using FileId = std::pair<dev_t, ino_t>;
 
 inline std::uint32_t hash_file_id(FileId id) {
@@ -132,18 +129,13 @@ enum class Operation : std::uint8_t {
   report_extended_mapping,  ///< Precedes an mremap() that extends the mapping at the address `value`.
   report_unmapping,
   get_descriptor_status,  ///< Returns the `max_link_count` and the `visible_time` of `directories[0]`.
-  /// Sends `remapping_signal` to the other processes that still have a replaced file mapped, and returns their number.
-  /// With the `flags` 1, it forgets those files instead.
-  request_remapping,
   /// The process has opened the FIFO `directories[0]`. A direct reply to Operation::open asks for this with a value.
   confirm_fifo_open,
   report_mode,  ///< fchmod() has given `directories[0]` the mode `value`.
   /// A write to `directories[0]` has failed with the errno value `flags`.
   report_failed_write,
   /// Returns the copy of the first replaced file from index `value` on that the process may have open or mapped, and
-  /// the
-  /// next index. The text is a list of Mapping, which an empty one ends. With the `flags` MAP_SHARED, only mappings
-  /// count.
+  /// the next index. The text is a list of Mapping, which an empty one ends.
   find_replacement,
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.

@@ -80,14 +80,14 @@ mapping = map_file("a")
 open("a", "r+b", 0).write(b"2")
 assert mapping[:1] == b"2"
 
-mapping, reader = map_file("b"), open("b")
+reader = open("b")
 os.system("echo 3 > b")
-assert mapping[:1] == b"3" and reader.read() == "3\n"
+assert reader.read() == "3\n"
 
-mapping, reader, (pipe_input, pipe_output) = map_file("c"), open("c"), os.pipe()
+reader, (pipe_input, pipe_output) = open("c"), os.pipe()
 if os.fork() == 0:
     os.read(pipe_input, 1)
-    os._exit(mapping[:1] != b"4" or reader.read() != "4\n")
+    os._exit(reader.read() != "4\n")
 open("c", "r+b", 0).write(b"4")
 os.write(pipe_output, b" ")
 assert os.wait()[1] == 0
@@ -108,6 +108,17 @@ assert os.wait()[1] == 0
                         "sh:exec 7<> e; /bin/echo 5 >&7; /bin/echo 6 >&7", "checkpoint:", crash}),
             "");
   EXPECT_EQ(run_shell("cat ?"), "2\n3\n4\n1\n2\n5\n6\n7\n");
+}
+
+TEST_F(FilesTest, AWriteToAFileThatAnotherProcessHasMappedStopsTheRun) {
+  write_file(directory / "check.py", R"(
+import mmap, os
+mapping = mmap.mmap(os.open("table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+os.system("echo 2 >> table")
+)");
+  write_file(directory / "table", "1\n");
+  expect_refusal({"sh:python3 check.py"}, {}, "writes to table, which another process of the program has mapped");
+  EXPECT_EQ(run_shell("cat table"), "1\n");
 }
 
 TEST_F(FilesTest, AnExistingLogKeepsItsInode) {

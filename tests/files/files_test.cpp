@@ -402,8 +402,16 @@ TEST_F(FilesTest, ARecoveryKeepsAnEditOfAnInputThatIsOpenForWriting) {
   const auto command = run_to_gate({"sh:cat table", "open:table", "checkpoint:", gate, crash});
   write_file(directory / "table", "2\n");
   open_gate();
-  EXPECT_THAT(command->wait().standard_error, HasSubstr("the run has regenerated table;"));
+  EXPECT_THAT(command->wait().standard_error, HasSubstr("the run has regenerated table; the previous contents are in"));
   EXPECT_EQ(run_shell("cat table " + run_directory.string() + "/node-*/replaced-files/*/table"), "1\n2\n");
+}
+
+TEST_F(FilesTest, ATemporaryNameWithAProcessIdGoesAlthoughTheRepeatCreatesResults) {
+  node_count = 1;
+  const std::string marker = other_directory / "killed";
+  get_output({"sh:echo 1 > mean.pid$$.tmp; if env REPRISE_DIRECT_PATHS=/ mkdir " + marker +
+              "; then kill -9 $PPID; else mv mean.pid$$.tmp mean; fi"});
+  EXPECT_EQ(run_shell("ls"), "mean\n");
 }
 
 TEST_F(FilesTest, CallsThatCannotBeInterceptedAreRefused) {

@@ -1,10 +1,9 @@
-"""Gives a task the `os.environ` of its launch. The preloaded library keeps those values for `getenv`."""
+"""Reports reads of `os.environ` to the preloaded library, which restarts the run if a task sees a later value."""
 
 import os
-import threading
 from collections.abc import Iterator, MutableMapping
 
-from ._reprise import find_launch_variable
+from ._reprise import check_variable
 
 
 class LaunchVariables(MutableMapping[bytes, bytes]):
@@ -12,28 +11,26 @@ class LaunchVariables(MutableMapping[bytes, bytes]):
 
     def __init__(self, present_values: dict[bytes, bytes]) -> None:
         self.present_values = present_values
-        self.writer_ids: dict[bytes, int] = {}  # By changed variable, the thread that has made the last change.
+        self.changed_names: set[bytes] = set()
 
     def __getitem__(self, name: bytes) -> bytes:
         value = self.present_values.get(name)
-        if name in self.writer_ids:
-            is_different, launch_value = find_launch_variable(name)
-            if is_different or self.writer_ids[name] != threading.get_ident():  # That thread may be within a change.
-                value = launch_value
+        if name in self.changed_names:
+            check_variable(name)
         if value is None:
             raise KeyError(name)
         return value
 
     def __setitem__(self, name: bytes, value: bytes) -> None:
-        self.writer_ids[name] = threading.get_ident()
+        self.changed_names.add(name)
         self.present_values[name] = value
 
     def __delitem__(self, name: bytes) -> None:
-        self.writer_ids[name] = threading.get_ident()
+        self.changed_names.add(name)
         del self.present_values[name]
 
     def __iter__(self) -> Iterator[bytes]:
-        return iter([name for name in self.present_values | self.writer_ids if name in self])
+        return iter([name for name in self.present_values | dict.fromkeys(self.changed_names) if name in self])
 
     def __len__(self) -> int:
         return sum(1 for _ in self)

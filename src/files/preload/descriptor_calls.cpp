@@ -16,7 +16,6 @@
 #include <cstdlib>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/replaced_mappings.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -408,7 +407,6 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
     prepare_write(descriptor, offset, length);
   } else {
     report_read_mapping(descriptor, result, offset + length, is_shared);
-    if (is_shared) install_remapping_handler(descriptor);
   }
   return result;
 }

@@ -8,7 +8,6 @@
 #include <new>
 
 #include "files/preload/descriptor_kinds.hpp"
-#include "files/preload/replaced_mappings.hpp"
 
 namespace reprise::files {
 namespace {
@@ -67,6 +66,22 @@ bool redirect_readers(const ServerCall& reply) {
   return has_reader;
 }
 
+void redirect_mappings(const ServerCall& reply) {
+  // mprotect() needs the access mode with which the program has opened the file.
+  const long writable =
+      reply.outcome != Outcome::deferred
+          ? -1
+          : syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(), O_RDWR | O_CLOEXEC);
+  for (const char* bytes = reply.text.data();; bytes += sizeof(Mapping)) {
+    Mapping mapping;
+    std::memcpy(&mapping, bytes, sizeof mapping);
+    if (mapping.size == 0) break;
+    syscall(SYS_mmap, mapping.address, mapping.size, PROT_READ, MAP_SHARED | MAP_FIXED,
+            writable >= 0 ? writable : reply.descriptor, mapping.offset);
+  }
+  if (writable >= 0) syscall(SYS_close, writable);
+}
+
 void add_replacement(FileId old_id, int new_descriptor) {
   const FileId new_id = read_file_id(new_descriptor);
   for (const Replacement* other = last_replacement; other != nullptr; other = other->previous) {
@@ -90,7 +105,6 @@ std::atomic<pid_t> following_pid;
     redirect_mappings(reply);
     index = reply.value;
   }
-  wait_for_remapping();
   followed_count = count;
   following_pid = getpid();
   errno = previous_error;

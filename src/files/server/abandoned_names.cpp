@@ -6,12 +6,19 @@
 namespace reprise::files {
 namespace {
 
-/// What the writers have created in one directory at one position, without the names that they have in common.
+/// What the writers have created with one path pattern at one position, without the names that they have in common.
 struct Creations {
   std::map<std::uint64_t, std::vector<std::string>> old_paths;  ///< By epoch.
   std::size_t new_count = 0;
   bool has_new_result = false;  ///< A new name still exists, so any of the old ones may be a result too.
 };
+
+/// A path belongs to the group of its directory, and to that of the names which differ from it only in their digits.
+std::array<std::string, 2> list_patterns(const std::string& path) {
+  std::string name = get_file_name(path);
+  std::erase_if(name, [](unsigned char character) { return std::isdigit(character) != 0; });
+  return {get_parent_path(path), get_parent_path(path) + "//" + name};
+}
 
 }  // namespace
 
@@ -24,12 +31,14 @@ void remove_abandoned_names(FileView& view, RealFiles& real_files,
     if (original == versions.end() || original->second.exists() || !original->second.is_changed_by_program) continue;
     const std::uint64_t epoch = original->second.epoch;
     const auto change = view.changes.find(path);
-    if (change == view.changes.end()) {
-      groups[{get_parent_path(path), original->second.end_position}].old_paths[epoch].push_back(path);
-    } else if (epoch == view.role.epoch) {
-      Creations& creations = groups[{get_parent_path(path), view.usages[path].creation_position}];
-      ++creations.new_count;
-      creations.has_new_result |= change->second.kind != FileKind::absent;
+    for (const std::string& pattern : list_patterns(path)) {
+      if (change == view.changes.end()) {
+        groups[{pattern, original->second.end_position}].old_paths[epoch].push_back(path);
+      } else if (epoch == view.role.epoch) {
+        Creations& creations = groups[{pattern, view.usages[path].creation_position}];
+        ++creations.new_count;
+        creations.has_new_result |= change->second.kind != FileKind::absent;
+      }
     }
   }
   for (const auto& [key, creations] : groups) {

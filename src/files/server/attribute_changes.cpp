@@ -68,29 +68,17 @@ FileState AttributeChanges::locate_changed_file(FileState file) {
   return file;
 }
 
-const std::string* AttributeChanges::find_earlier_file(const FileState& file, const Access& access,
-                                                       bool needs_content) {
-  if (access.caller.scope != Scope::task || earlier_attributes_.empty() || !is_concerned(file)) return nullptr;
-  const auto history = earlier_attributes_.find(view_.get_content_key(file));
-  if (history == earlier_attributes_.end()) return nullptr;
-  const auto entry = history->second.upper_bound(access.caller.position);
-  if (entry == history->second.end()) return nullptr;
-  const FileAttributes& attributes = entry->second;
-  if (attributes == get_attributes(file)) return nullptr;
-  const std::uint64_t key = history->first ^ (entry->first * 0x9e3779b97f4a7c15U);
-  PrivateFiles& private_files = editor_.get_private_files();
-  const std::string& location = private_files.get_placeholder(key, attributes);
-  return needs_content ? private_files.fill_placeholder(key, file) : &location;
+bool AttributeChanges::has_changed_since(const FileState& file, std::uint64_t position) const {
+  if (change_positions_.empty() || !is_concerned(file)) return false;
+  const auto change = change_positions_.find(view_.get_content_key(file));
+  return change != change_positions_.end() && change->second > position;
 }
 
 std::string AttributeChanges::prepare_change(const FileState& file, const Access& access) {
   const std::uint64_t key = view_.get_content_key(file);
   const FileAttributes attributes = get_attributes(file);
-  if (access.caller.scope == Scope::program && view_.oldest_task_position < access.caller.position) {
-    auto& history = earlier_attributes_[key];
-    history.erase(history.begin(), history.upper_bound(view_.oldest_task_position));
-    history.try_emplace(access.caller.position, attributes);
-  }
+  if (access.caller.scope == Scope::program && view_.oldest_task_position < access.caller.position)
+    change_positions_[key] = access.caller.position;
   pin_visible_time(view_, file.path, attributes.modification_time);
   view_.usages[file.first_path].has_changed_attributes = true;
   has_changed_outputs_ |= file.source == FileSource::output;

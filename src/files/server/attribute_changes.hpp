@@ -21,9 +21,8 @@ class AttributeChanges {
   FileState locate_changed_file(FileState file);
   /// Returns the location on which the program changes the attributes of the regular `file`.
   std::string prepare_change(const FileState& file, const Access& access);
-  /// Returns a placeholder with the attributes that `file` had at the launch of the task of `access`, or null if the
-  /// program has not changed them since.
-  const std::string* find_earlier_file(const FileState& file, const Access& access, bool needs_content);
+  /// Whether the program has changed an attribute of `file` since the launch of the task at `position`.
+  [[nodiscard]] bool has_changed_since(const FileState& file, std::uint64_t position) const;
   /// Applies the changes of a fast-forward to the real files.
   void install_changes();
   [[nodiscard]] bool has_changed_outputs() const { return has_changed_outputs_; }
@@ -34,8 +33,8 @@ class AttributeChanges {
   FileView& view_;
   ViewEditor& editor_;
   std::set<std::uint64_t> real_keys_;  ///< The content keys of the real files that this process has changed.
-  /// By content key, and by the position before which tasks see them.
-  std::map<std::uint64_t, std::map<std::uint64_t, FileAttributes>> earlier_attributes_;
+  /// By content key: the latest position at which the program has changed an attribute while tasks were unfinished.
+  std::map<std::uint64_t, std::uint64_t> change_positions_;
   bool has_changed_outputs_ = false;
 };
 

@@ -147,26 +147,29 @@ std::vector<Mapping> CopiedFiles::select_mappings(const std::vector<MappedFile>&
   return mappings;
 }
 
-std::uint64_t CopiedFiles::request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt) {
-  const auto new_readers = std::span(replaced_readers_).subspan(remapped_count_);
-  std::uint64_t process_count = 0;
-  for (std::vector<pid_t> pids{root_pid}; !pids.empty() && !new_readers.empty() && !is_last_attempt;) {
+void CopiedFiles::refuse_other_mappings(pid_t root_pid, pid_t caller_pid) {
+  const auto new_readers =
+      std::span(replaced_readers_).subspan(std::exchange(checked_count_, replaced_readers_.size()));
+  if (new_readers.empty()) return;
+  for (std::vector<pid_t> pids{root_pid}; !pids.empty();) {
     const pid_t pid = pids.back();
     pids.pop_back();
     std::ranges::copy(list_child_pids(pid), std::back_inserter(pids));
-    if (pid == caller_pid || !has_signal_handler(pid, remapping_signal)) continue;
+    if (pid == caller_pid) continue;
     const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
-    const auto is_mapped = [&](const auto& entry) { return !select_mappings(mapped_files, entry.second).empty(); };
-    if (std::ranges::any_of(new_readers, is_mapped) && kill(pid, remapping_signal) == 0) ++process_count;
+    for (const auto& [key, reader] : new_readers) {
+      if (select_mappings(mapped_files, reader).empty()) continue;
+      throw Error(
+          fmt::format("code outside tasks writes to {}, which another process of the program has mapped. Unmap "
+                      "it first, or write a new file and rename it",
+                      view_.format_path(copies_.at(key).path)));
+    }
   }
-  if (process_count == 0) remapped_count_ = replaced_readers_.size();
-  return process_count;
 }
 
-std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index,
-                                                                      bool must_be_mapped) {
-  const bool should_filter = must_be_mapped || first_index + max_unfiltered_count < replaced_readers_.size();
-  const auto open_files = should_filter && !must_be_mapped ? list_open_files(pid, pid) : std::vector<OpenFile>();
+std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index) {
+  const bool should_filter = first_index + max_unfiltered_count < replaced_readers_.size();
+  const auto open_files = should_filter ? list_open_files(pid, pid) : std::vector<OpenFile>();
   const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
   for (std::uint64_t index = first_index; index < replaced_readers_.size(); ++index) {
     const auto& [key, reader] = replaced_readers_[index];
@@ -234,7 +237,7 @@ void CopiedFiles::restore_original(const std::string& name, const WriterRecords:
   editor_.get_real_files().check_epoch();
   if (view_.journal.get_versions().contains(path)) return;
   // With equal attributes, this machine's file would count as the restored original.
-  if (read_attributes(path).kind == FileKind::regular && !has_link_above(path) && !is_irreplaceable(path)) {
+  if (read_attributes(path).kind == FileKind::regular && !has_link_above(path)) {
     back_up_file(view_, path);
     editor_.get_real_files().remove_file(path);
   }

@@ -39,9 +39,10 @@ class CopiedFiles {
     std::vector<Mapping> mappings;
   };
   /// See Operation::find_replacement.
-  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
-  /// See Operation::request_remapping. It applies to `root_pid` and its descendants, except `caller_pid`.
-  std::uint64_t request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt);
+  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index);
+  /// Follows each request of `caller_pid`. Throws Error if that has replaced a file which `root_pid` or a descendant
+  /// has mapped, other than the caller. That process would read the old content without any call.
+  void refuse_other_mappings(pid_t root_pid, pid_t caller_pid);
   /// Returns the link count of `file` without the journal's links, or 0 if the real count applies.
   [[nodiscard]] std::uint64_t count_links(const FileState& file) const;
 
@@ -97,7 +98,7 @@ class CopiedFiles {
   std::map<std::uint64_t, FileState> copies_;  ///< The files that copies have replaced.
   std::multimap<std::uint64_t, Reader> readers_;
   std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
-  std::size_t remapped_count_ = 0;  ///< request_remapping() is complete for this many of them.
+  std::size_t checked_count_ = 0;  ///< refuse_other_mappings() is complete for this many of them.
   std::set<std::uint64_t> linked_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 

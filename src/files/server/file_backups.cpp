@@ -36,7 +36,7 @@ void back_up_file(const FileView& view, const std::string& path, const std::stri
   if (exists(backup)) return;
   mkdir(view.options.backup_directory.c_str(), 0700);  // The file may come from a private directory.
   fs::create_directories(backup.parent_path());
-  (attributes.link_count == 1 && !is_irreplaceable(path) ? link_or_copy_file : copy_file)(path, backup, name);
+  (attributes.link_count == 1 ? link_or_copy_file : copy_file)(path, backup, name);
   sync_regular_file(backup);
 } catch (const std::system_error& error) {
   throw Error(fmt::format("cannot keep {} before it is regenerated: {}", view.format_path(path), error.what()));
@@ -77,7 +77,7 @@ std::string prune_backups(const Path& backup_directory, const Path& working_dire
   rmdir(backup_directory.c_str());
   if (names.empty()) return "";
   const std::size_t named_count = std::min(names.size(), max_named_file_count);
-  return fmt::format("the run has regenerated {}{}; the previous contents, with any edits of yours, are in {}",
+  return fmt::format("the run has regenerated {}{}; the previous contents are in {}",
                      fmt::join(names.begin(), std::next(names.begin(), named_count), ", "),
                      names.size() > named_count ? fmt::format(" and {} more", names.size() - named_count) : "",
                      backup_directory.string());

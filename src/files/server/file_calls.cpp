@@ -17,21 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Every node would copy a larger input that the program almost certainly only reads.
-constexpr std::uint64_t max_irreplaceable_bytes = std::uint64_t{64} << 20;
-
 /// A file that exists only to be locked has at most this size.
 constexpr std::uint64_t max_lock_file_bytes = 4096;
 
 /// The traversal of gnulib, as in `find`, opens directories with O_NONBLOCK, and sorts larger ones by inode numbers.
 /// Those differ between nodes, so it gets 0, which means unknown.
 constexpr std::size_t max_unsorted_entry_count = 10000;
-
-/// The writer can change such a file only in place, so no process may get its inode for reading.
-bool is_read_from_copies(const FileState& file) {
-  return file.source == FileSource::original && file.kind == FileKind::regular && file.location == file.path &&
-         file.size <= max_irreplaceable_bytes && is_irreplaceable(file.path);
-}
 
 std::string remove_trailing_slashes(const std::string& path) {
   return path.substr(0, std::max<std::size_t>(path.find_last_not_of('/') + 1, 1));
@@ -164,7 +155,8 @@ bool is_own_executable(const std::string& path) {
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
   FileState file = view_.resolve_path(path, should_follow, access);
   if (!is_task(access)) return file;
-  if (file.is_outdated) editor_.get_task_reads().report_conflict(view_.format_path(file.path));
+  if (file.is_outdated || attributes_.has_changed_since(file, access.caller.position))
+    editor_.get_task_reads().report_conflict(view_.format_path(file.path));
   if (file.source == FileSource::program && file.kind == FileKind::regular)
     editor_.get_task_reads().check_unchanged(read_file_id(file.location), view_.format_path(file.path), access);
   return file;
@@ -275,8 +267,7 @@ Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const A
   if (file.source == FileSource::program && (flags & O_PATH) == 0) view_.require_content(file, access);
   if (const std::string* placeholder = attributes_.find_placeholder(file)) return open_path(*placeholder, flags);
   // The journal gets the content of an output only when the writer reads it.
-  const bool may_move =
-      (file.source == FileSource::output && !view_.role.is_writer() && !is_task(access)) || is_read_from_copies(file);
+  const bool may_move = file.source == FileSource::output && !view_.role.is_writer() && !is_task(access);
   // A look-up must show the inode that an earlier open has got, as xz verifies before it removes its input.
   const bool has_final_location = (flags & O_PATH) != 0 && file.source == FileSource::output &&
                                   has_kept_content(file) && view_.usages[file.first_path].is_read_by_program &&
@@ -288,7 +279,6 @@ Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const A
 
 Descriptor FileCalls::open_content(const FileState& file, int flags) {
   attributes_.find_placeholder(file);
-  if (is_read_from_copies(file)) editor_.get_private_files().get_placeholder(view_.get_content_key(file), file);
   const std::string* placeholder = editor_.get_private_files().fill_placeholder(view_.get_content_key(file), file);
   return placeholder != nullptr ? open_path(*placeholder, flags)
                                 : open_location(attributes_.locate_changed_file(file), flags);
@@ -347,10 +337,6 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && attributes_.find_earlier_file(file, access, false) != nullptr)
-    return reply_with_reader(
-        Outcome::done, open_path(*attributes_.find_earlier_file(view_.record_read(file, access), access, true), flags),
-        file, access);
   if (!is_writing && is_task(access) && file.source == FileSource::output)
     return reply_with_reader(Outcome::done, open_output(view_.record_read(file, access), flags), file, access);
   if (file.exists() && !is_writing)
@@ -413,6 +399,12 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     const bool is_append = (flags & (O_APPEND | O_TRUNC)) == O_APPEND;
     return {.descriptor = std::move(descriptor), .text = is_append ? file.location : "", .value = counters_.generation};
   }
+  if (view_.role.is_writer() && file.source == FileSource::original && is_irreplaceable(file.path)) {
+    throw Error(
+        fmt::format("code outside tasks writes to {}, whose directory does not let a recovery replace it. Write "
+                    "to a file in a directory of your own, and copy that after the run",
+                    view_.format_path(file.path)));
+  }
   const bool is_truncated = (flags & O_TRUNC) != 0;
   if ((flags & (O_TRUNC | O_EXCL)) == 0) copies_.add_continued_file(file);
   if (file.exists()) {
@@ -420,12 +412,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
     const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
     const FileState source = is_truncated ? file : view_.require_content(file, access);
-    if (const bool has_copies = is_read_from_copies(file); is_unread || has_copies)
-      descriptor = editor_.adopt_original(file, access, flags, has_copies);
-    if (descriptor.get() < 0 && view_.role.is_writer() && file.is_kept && is_irreplaceable(file.path)) {
-      editor_.restore_original(file, view_.require_content(file, access), access);
-      descriptor = open_path(file.path, flags & ~O_CREAT);
-    }
+    if (is_unread) descriptor = editor_.adopt_original(file, access, flags);
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
@@ -506,8 +493,8 @@ void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_
                                              access.caller.position);
 }
 
-FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped) {
-  auto replacement = copies_.find_replacement(pid, first_index, must_be_mapped);
+FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
+  auto replacement = copies_.find_replacement(pid, first_index);
   if (!replacement) return {};
   auto& [replaced_file, index, copy, mappings] = *replacement;
   TaskReads& reads = editor_.get_task_reads();
@@ -663,8 +650,6 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     editor_.get_task_reads().add_change(read_file_id(file.location), access.caller.position);
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
-  if (const std::string* location = attributes_.find_earlier_file(file, access, false))
-    return {.descriptor = open_path(*location, O_PATH)};
   if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
     return {.descriptor = create_memory_file({})};
   const FileAttributes attributes = attributes_.get_attributes(file);

@@ -38,7 +38,7 @@ class FileCalls {
   FileReply make_symlink(const std::string& path, const std::string& content, const Access& access);
   FileReply declare_input(const std::string& path, const Access& access);
   FileReply traverse_tree(const std::string& path, const Access& access);
-  FileReply find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
+  FileReply find_replacement(pid_t pid, std::uint64_t first_index);
   ProgramFifos& get_fifos() { return fifos_; }
   /// See Operation::take_staged_mode.
   bool take_staged_mode(const std::string& staging_path);

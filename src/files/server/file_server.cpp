@@ -23,7 +23,6 @@ namespace {
 constexpr int maintenance_interval_milliseconds = 1000;
 /// Another process of the program may print without a pause.
 constexpr std::uint64_t printed_text_timeout_milliseconds = 30000;
-constexpr int fifo_interval_milliseconds = 50;
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
 std::string generate_address() {
@@ -225,7 +224,6 @@ void FileServer::serve_requests() {
   while (!is_stopping_) {
     std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}};
     for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
-    calls_.get_fifos().append_sources(sources);
     if (poll(sources.data(), sources.size(), timeout) < 0) continue;
     const std::scoped_lock lock(view_mutex_);
     for (std::size_t index = connections.size(); index-- != 0;) {
@@ -242,7 +240,6 @@ void FileServer::serve_requests() {
     // Only a fast-forward installs its copies.
     const bool needs_space = !view_.role.is_executing && editor_.get_private_files().has_copies();
     timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
-    if (calls_.get_fifos().has_waiting_process()) timeout = fifo_interval_milliseconds;
   }
 }
 
@@ -251,11 +248,6 @@ void FileServer::check_unserved_program() const {
 }
 
 void FileServer::perform_maintenance() {
-  try {
-    calls_.get_fifos().serve_fifos();
-  } catch (const std::exception& error) {
-    handle_failure_({error.what()});
-  }
   if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
   const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
@@ -288,7 +280,10 @@ void FileServer::serve_connection(const Descriptor& connection) {
   int error_number = 0;
   try {
     check_unserved_program();
-    reply = handle_request({header, read_peer(connection).pid, {first_path, first_path + std::strlen(first_path) + 1}});
+    const pid_t pid = read_peer(connection).pid;
+    FileReply result = handle_request({header, pid, {first_path, first_path + std::strlen(first_path) + 1}});
+    copies_.refuse_other_mappings(program_pid_, pid);
+    reply = std::move(result);
   } catch (const RetryRequest&) {
     reply.outcome = Outcome::retry;
   } catch (const std::system_error& error) {
@@ -465,7 +460,7 @@ FileReply FileServer::handle_request(Request request) {
       if (request.pid == view_.issuing_pid) record_task_message(request);
       return {};
     case Operation::find_replacement:
-      return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
+      return calls_.find_replacement(request.pid, request.value);
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
@@ -579,8 +574,6 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return {};
     case Operation::get_descriptor_status:
       return {.status = calls_.get_descriptor_status(location)};
-    case Operation::request_remapping:
-      return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::confirm_fifo_open:
       calls_.get_fifos().confirm_open(read_file_id(location), request.flags, request.pid);
       return {};
@@ -838,7 +831,6 @@ FileReply FileServer::start_execution(const Request& request) try {
     copies_.keep_inodes();
   }
   view_.role.is_executing = true;
-  calls_.get_fifos().serve_fifos();
   // The waits of a fast-forward do not cover the outputs that this epoch restores.
   view_.published_position = view_.role.are_outputs_synchronous ? request.caller.position : 0;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include <random>
 
@@ -17,17 +16,12 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t min_free_bytes = std::uint64_t{1} << 20;
 constexpr std::size_t max_placeholder_count = 8;
-constexpr const char* holder_note_kind = "holder";
 
 [[noreturn]] void throw_creation_error(const std::string& location, int error) {
   throw_disk_error(error, fmt::format("cannot create {}: {}", location, std::strerror(error)));
 }
 
 }  // namespace
-
-std::uint64_t hash_node(const FileView& view) {
-  return XXH3_64bits(view.options.backup_directory.data(), view.options.backup_directory.size());
-}
 
 void PrivateFiles::remove_files() {
   std::error_code error;
@@ -229,23 +223,6 @@ void RealFiles::remove_file(const std::string& path) {
 }
 
 void RealFiles::remove_tree(const std::string& path) { fs::remove_all(move_into_fence(path)); }
-
-void RealFiles::mark_written_in_place(const std::string& path) {
-  journal_.write_note(view_.get_note_name(holder_note_kind, path), hash_node(view_));
-}
-
-// No fence stops an earlier writer's descriptor, so that writer must be known to have ended.
-void RealFiles::restore_in_place(const std::string& location, const std::string& path) {
-  check_epoch();
-  const auto holder = journal_.read_note(view_.get_note_name(holder_note_kind, path));
-  if (!holder || (*holder != hash_node(view_) && !view_.records.is_resume())) {
-    throw Error(
-        fmt::format("cannot write {}: only a copy in its place would be safe, and its directory does not permit that{}",
-                    view_.format_path(path), holder ? ". Pass --resume once the former rank 0 has ended" : ""));
-  }
-  back_up_file(view_, path, location);
-  overwrite_file(location, path);
-}
 
 void RealFiles::create_directory(const std::string& path, mode_t mode) {
   check_epoch();

@@ -9,9 +9,6 @@
 
 namespace reprise::files {
 
-/// Identifies the node of `view` within its run.
-std::uint64_t hash_node(const FileView& view);
-
 /// The directory that holds a process's own copies. Its functions throw Error if that disk fails.
 class PrivateFiles {
  public:
@@ -95,10 +92,6 @@ class RealFiles {
   void move_copy(const std::string& location, const std::string& path);
   void remove_file(const std::string& path);
   void remove_tree(const std::string& path);
-  /// The program of this node is about to change the inode of `path`, for which is_irreplaceable() holds.
-  void mark_written_in_place(const std::string& path);
-  /// Gives that inode the content at `location`. Throws Error if another writer may still have it open.
-  void restore_in_place(const std::string& location, const std::string& path);
   void create_directory(const std::string& path, mode_t mode);
   /// A directory stays if it holds the staged or published files of later launches.
   void remove_directory(const std::string& path);

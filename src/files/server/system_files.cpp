@@ -313,15 +313,6 @@ std::vector<pid_t> list_child_pids(pid_t pid) {
   return pids;
 }
 
-bool has_signal_handler(pid_t pid, int signal_number) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  std::uint64_t mask = 0;
-  for (std::string word; status >> word;) {
-    if (word == "SigCgt:") status >> std::hex >> mask;
-  }
-  return (mask >> (signal_number - 1) & 1U) != 0;
-}
-
 std::vector<MappedFile> list_shared_mappings(pid_t pid) {
   std::vector<MappedFile> files;
   std::ifstream mappings(fmt::format("/proc/{}/maps", pid));

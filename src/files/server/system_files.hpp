@@ -79,8 +79,6 @@ bool have_equal_content(const Descriptor& file, const Descriptor& other_file);
 pid_t read_parent_pid(pid_t pid);
 
 std::vector<pid_t> list_child_pids(pid_t pid);
-/// Returns false if the process has ended.
-bool has_signal_handler(pid_t pid, int signal_number);
 
 struct MappedFile : Mapping {
   std::uint64_t inode = 0;

@@ -236,8 +236,7 @@ void ViewEditor::announce_task_read(const FileState& file) {
   if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
 }
 
-Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags,
-                                      bool is_read_from_copies) {
+Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags) {
   if (!view_.role.is_writer() || file.source != FileSource::original || file.link_count != 1 || file.is_kept ||
       file.location != file.path) {
     return Descriptor();
@@ -245,18 +244,11 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
   Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
   const std::uint64_t position = access.caller.position;
   view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
-  if (!is_read_from_copies && view_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
+  if (view_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
   retire_entry(file, access, Retirement::modified);
   view_.mark_directory(file.path);
-  if (is_irreplaceable(file.path)) real_files_.mark_written_in_place(file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
   return descriptor;
-}
-
-void ViewEditor::restore_original(const FileState& file, const FileState& source, const Access& access) {
-  retire_entry(file, access, Retirement::modified);
-  real_files_.restore_in_place(source.location, file.path);
-  set_change(file.path, {.kind = FileKind::regular, .location = file.path});
 }
 
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
@@ -476,8 +468,6 @@ void ViewEditor::keep_absent_originals() {
 
 void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
   private_files_.require_complete_copies(view_.format_path(path));
-  if (change.kind == FileKind::regular && is_irreplaceable(path))
-    return real_files_.restore_in_place(change.location, path);
   const std::string location = real_files_.allocate_location(path);
   // The copies share one file system. read_file_id() would follow a symbolic link.
   const auto [installed, is_first_link] = installed_paths_.try_emplace(read_attributes(change.location).inode, path);

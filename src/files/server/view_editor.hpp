@@ -31,9 +31,7 @@ class ViewEditor {
                     const std::function<void(const std::string& location)>& create);
   /// Makes the original `file` the program's without replacing its inode, and opens it without truncating it. Returns
   /// no descriptor, and changes nothing, unless this is the writer and no task can be reading that inode.
-  Descriptor adopt_original(const FileState& file, const Access& access, int open_flags, bool is_read_from_copies);
-  /// For a later writer. Makes the original `file` the program's again in the real inode, with the content of `source`.
-  void restore_original(const FileState& file, const FileState& source, const Access& access);
+  Descriptor adopt_original(const FileState& file, const Access& access, int open_flags);
   /// Call this before a task opens the original `file`. Throws RetryRequest if the file must be resolved again.
   void announce_task_read(const FileState& file);
   /// Call this between opening the program's own `file` and changing its content.

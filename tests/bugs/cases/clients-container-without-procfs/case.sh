@@ -1,5 +1,6 @@
 # Bug: A process that has no /proc in its new mount namespace gets ENOENT for the working directory.
-# Trigger: it hides /proc, as bubblewrap does while it sets up a container. The control keeps /proc.
+# Trigger: it hides /proc, as bubblewrap does while it sets up a container. The run must stop and name the
+# container. The control has none.
 # shellcheck shell=bash source=tests/bugs/harness/scenario.sh
 . "$(dirname "$0")/../../harness/scenario.sh"
 

@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2 || unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0) return 2;
-  if (arguments[1][0] == '0' && mount("none", "/proc", "tmpfs", 0, "") != 0) return 2;
+  if (argument_count != 2) return 2;
   struct stat status;
+  if (arguments[1][0] == '1') return stat(".", &status) != 0;
+  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0) return 2;
+  if (mount("none", "/proc", "tmpfs", 0, "") != 0) return 2;
   return stat(".", &status) != 0;
 }

@@ -16,13 +16,14 @@ struct Exchange {
 
 int main(int, char** arguments) {
   const int reader = open("state.txt", O_RDONLY);
-  const char* mapping = static_cast<const char*>(mmap(nullptr, 4, PROT_READ, MAP_SHARED, reader, 0));
+  const bool is_mapped = std::string(arguments[1]) == "mapping";
+  const void* mapping = is_mapped ? mmap(nullptr, 4, PROT_READ, MAP_SHARED, reader, 0) : nullptr;
   auto* exchange = static_cast<Exchange*>(
       mmap(nullptr, sizeof(Exchange), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
   const pid_t child = fork();
   if (child == 0) {
     for (int attempt = 0; attempt < 20000 && !exchange->is_updated; ++attempt) usleep(1000);
-    if (std::string(arguments[1]) == "read") _exit(read(reader, exchange->text, 3) != 3);
+    if (!is_mapped) _exit(read(reader, exchange->text, 3) != 3);
     std::memcpy(exchange->text, mapping, 3);
     _exit(0);
   }

@@ -1,7 +1,7 @@
 """Bug: After a recovery, a FIFO that the program has created before the checkpoint serves no outside reader.
 
 Trigger: rank 0 is killed before any process has opened the FIFO. The reader starts after the recovery.
-Control: no fault.
+The run must stop and name the FIFO, not hang. Control: no fault, with the same stop.
 """
 
 import os
@@ -23,7 +23,9 @@ def check_scenario(scenario: Scenario) -> Verdict:
     run.wait_for_line("opening")
     reader = scenario.start_process(["cat", "rows"], run.working_directory).wait_for_exit(30)
     status = run.wait_for_exit(30)
-    return (status, reader.output) == (0, "6\n"), "status 0 and the row 6", format_outcome(run, status, reader.output)
+    message = "a process outside the run has opened the FIFO rows"
+    is_refused = (status, reader.output) == (1, "") and message in run.read_error()
+    return is_refused, message, format_outcome(run, status, reader.output)
 
 
 run_scenario(check_scenario)

@@ -2,7 +2,7 @@
 
 Trigger: four background children each write one row. On the other nodes, the server closes its discarding reader when
 one child has closed the FIFO, although it has already answered the `open` of the next, which then blocks for ever.
-Control: the children run one after another.
+The run must stop and name the FIFO. Control: the children run one after another, with the same stop.
 """
 
 from harness.processes import wait_until
@@ -21,14 +21,10 @@ def check_scenario(scenario: Scenario) -> Verdict:
         done; {model}; echo done"""
     run = scenario.start_run("--nodes 2 --workers 1", ["bash", "-c", script], directory)
     wait_until((directory / "rows").exists, "the FIFO")
-    reader = scenario.start_process(["bash", "-c", "exec cat <>rows"], directory)
+    scenario.start_process(["bash", "-c", "exec cat <>rows"], directory)
     run.wait_for_exit(60)
-    row_count = len(reader.output.splitlines())
-    return (
-        (run.result, row_count) == ((0, "done\n"), 4 * STEP_COUNT),
-        f"status 0 and {4 * STEP_COUNT} rows",
-        f"{run.describe_result()} and {row_count} rows",
-    )
+    message = "a process outside the run has opened the FIFO rows"
+    return run.result == (1, "") and message in run.error, message, run.describe_result()
 
 
 run_scenario(check_scenario)

@@ -2,7 +2,7 @@
 
 Trigger: the script first reads its own FIFO, and later writes to it for an outside reader. `has_reader` stays set, so
 rank 0 notes no outside peer, and the other nodes wait in `open` for ever.
-Control: only the outside reader.
+The run must stop and name the FIFO. Control: only the outside reader, with the same stop.
 """
 
 from harness.processes import wait_until
@@ -19,7 +19,8 @@ def check_scenario(scenario: Scenario) -> Verdict:
     wait_until((directory / "ready").exists, "the marker")
     scenario.start_process(["cat", "rows"], directory)
     run.wait_for_exit(15)
-    return run.result == (0, "done\n"), "status 0 and the line done", run.describe_result()
+    message = "a process outside the run has opened the FIFO rows"
+    return run.result == (1, "") and message in run.error, message, run.describe_result()
 
 
 run_scenario(check_scenario)

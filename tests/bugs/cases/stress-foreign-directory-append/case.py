@@ -2,7 +2,7 @@
 fault).
 
 Trigger: the user owns `gauges.txt` in a colleague's directory (0755). `main` reads it, then appends rows with
-`std::ofstream`.
+`std::ofstream`. The run must stop at that `open`.
 """
 
 import os
@@ -35,6 +35,9 @@ def check_product(scenario: Scenario) -> Verdict:
         results[name] = (exit_status, table.read_text().splitlines())
     if results["direct"][0] != 0 or len(results["direct"][1]) != 7:
         raise ScenarioError(f"the program without reprise gives {results['direct']}")
+    if not scenario.is_control:
+        actual = (*results["run"], "gauges.txt, whose directory does not let" in read_text("run.stderr"))
+        return actual == (1, ["row level"], True), "status 1, the message, and the unchanged file", actual
     return (
         results["run"] == results["direct"],
         "status 0 and 7 lines, as without reprise",

@@ -1,7 +1,7 @@
 """Bug: A run that appends to a colleague's group-writable file survives no failure, and cannot be resumed.
 
 Trigger: `main` appends to a 0664 file of another user in a sticky directory (as /tmp or /scratch); one program is
-killed after a checkpoint.
+killed after a checkpoint. The run must stop at the first `open` instead, with the file unchanged.
 """
 
 import os
@@ -47,6 +47,10 @@ def check_product(scenario: Scenario) -> Verdict:
         )
 
     process = start_run("run")
+    if not scenario.is_control:
+        status = process.wait_for_exit(40).status
+        actual = (status, table.read_text(), "gauges.txt, whose directory does not let" in read_text("run.stderr"))
+        return actual == (1, "row level\n", True), "status 1, the unchanged file, and the message", actual
     scenario.wait_for_checkpoint(work / "run", min_position=30)
     scenario.signal_program(work / "run", 1)
     exit_status = process.wait_for_exit(40).status
