@@ -423,12 +423,8 @@ std::uint64_t FileServer::find_context_change(const Request& request) const {
                   is_creation && request.caller.scope == Scope::task ? umask_change_position_ : 0);
 }
 
-FileReply FileServer::handle_request(Request request) {
-  apply_next_role();
-  Caller& caller = request.caller;
-  if (caller.can_wait) view_.issuing_pid = request.pid;
-  if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
-  update_position(caller);
+void FileServer::check_task_context(const Request& request) const {
+  const Caller& caller = request.caller;
   if (caller.scope == Scope::task && !view_.role.are_launches_synchronous &&
       find_context_change(request) > caller.position) {
     throw LaunchConflictError(
@@ -436,6 +432,15 @@ FileReply FileServer::handle_request(Request request) {
                     "since its launch",
                     request.paths[0]));
   }
+}
+
+FileReply FileServer::handle_request(Request request) {
+  apply_next_role();
+  Caller& caller = request.caller;
+  if (caller.can_wait) view_.issuing_pid = request.pid;
+  if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
+  update_position(caller);
+  check_task_context(request);
   const Access access{caller, request.pid, request.waited_milliseconds};
   if (request.operation >= Operation::share_descriptor && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
@@ -461,6 +466,16 @@ FileReply FileServer::handle_request(Request request) {
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value);
+    default:
+      if (request.operation >= Operation::get_counters) return handle_runtime_request(request);
+      if (is_ahead_of_printed_text(request)) return {.outcome = Outcome::retry};
+      return handle_path_request(request, access);
+  }
+}
+
+FileReply FileServer::handle_runtime_request(const Request& request) {
+  const Caller& caller = request.caller;
+  switch (request.operation) {
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
@@ -503,8 +518,7 @@ FileReply FileServer::handle_request(Request request) {
       view_.records.wait_for_hashing();
       return {};
     default:
-      if (is_ahead_of_printed_text(request)) return {.outcome = Outcome::retry};
-      return handle_path_request(request, access);
+      throw_errno(ENOSYS);
   }
 }
 

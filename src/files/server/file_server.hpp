@@ -73,7 +73,10 @@ class FileServer {
   void apply_next_role();
   /// See Operation::report_task_message.
   void record_task_message(const Request& request);
+  /// Throws LaunchConflictError if `request` is a task's, and find_context_change() follows its launch.
+  void check_task_context(const Request& request) const;
   FileReply handle_request(Request request);
+  FileReply handle_runtime_request(const Request& request);
   /// Whether `request` would see the file of the run's standard output without the last printed lines.
   bool is_ahead_of_printed_text(const Request& request);
   FileReply handle_path_request(const Request& request, const Access& access);

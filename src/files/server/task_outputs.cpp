@@ -343,6 +343,26 @@ void TaskOutputs::add_parent_directories(const std::string& path, const OutputDe
   }
 }
 
+FileView::Usage& TaskOutputs::reset_usage(const FileState& file, const OutputDeclaration& output, bool needs_original) {
+  for (auto& [path, member] : get_descendants(view_.usages, file.path)) member = {member.original_attributes, {}};
+  FileView::Usage& usage = view_.usages[file.path];
+  const FileView::Usage previous = std::exchange(usage, {});
+  const bool is_original = file.source == FileSource::original;
+  if (needs_original) usage.original_attributes = previous.original_attributes;
+  // The resolution of a path below an absent directory has not looked for an original.
+  if (needs_original && is_original && !file.exists() && !usage.original_attributes)
+    usage.original_attributes = FileAttributes{};
+  usage.output_version = output.position + 1;
+  usage.first_output_version =
+      previous.first_output_version != 0 ? previous.first_output_version : output.first_position + 1;
+  usage.is_first_output = output.is_new_path && is_original;
+  usage.is_output_predicated = output.is_predicated;
+  usage.first_predicated_version =
+      std::min(previous.first_predicated_version, output.is_predicated ? output.position + 1 : max_position);
+  if (usage.first_predicated_version != max_position && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
+  return usage;
+}
+
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
   bool is_observed = false;
@@ -391,24 +411,9 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     editor_.keep_before_output(file, end_position);
     for (const auto& [path, change] : get_descendants(view_.changes, file.path))
       editor_.keep_before_output(view_.resolve_path(path, false, internal_access), end_position);
-    for (auto& [path, usage] : get_descendants(view_.usages, file.path)) usage = {usage.original_attributes, {}};
-    // The resolution of a path below an absent directory has not looked for an original.
-    if (auto& attributes = view_.usages[file.path].original_attributes; is_original && !file.exists() && !attributes)
-      attributes = FileAttributes{};
-    const std::uint64_t first_version = view_.usages[file.path].first_output_version;
-    const std::uint64_t predicated_version = std::min(view_.usages[file.path].first_predicated_version,
-                                                      output.is_predicated ? output.position + 1 : max_position);
     // The program may have used the original before an earlier launch, or moved it with its directory.
-    const bool needs_original = is_used || is_noticeable || !is_original;
-    view_.usages[file.path] = {needs_original ? view_.usages[file.path].original_attributes : std::nullopt, {}};
-    view_.usages[file.path].output_version = output.position + 1;
-    view_.usages[file.path].first_output_version = first_version != 0 ? first_version : output.first_position + 1;
-    view_.usages[file.path].output_task_position =
+    reset_usage(file, output, is_used || is_noticeable || !is_original).output_task_position =
         output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
-    view_.usages[file.path].is_output_predicated = output.is_predicated;
-    view_.usages[file.path].first_predicated_version = predicated_version;
-    if (predicated_version != max_position && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
-    view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());
     add_parent_directories(file.path, output);

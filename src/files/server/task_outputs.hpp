@@ -79,6 +79,8 @@ class TaskOutputs {
   bool has_used_point(const OutputDeclaration& output);
   /// Adds the missing directories above `path`, which the task of `output` creates, to the view.
   void add_parent_directories(const std::string& path, const OutputDeclaration& output);
+  /// `output` replaces `file`. Without `needs_original`, the view forgets the attributes of the original.
+  FileView::Usage& reset_usage(const FileState& file, const OutputDeclaration& output, bool needs_original);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;
