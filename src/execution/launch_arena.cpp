@@ -1,5 +1,7 @@
 #include "execution/launch_arena.hpp"
 
+#include "execution/spin_lock.hpp"
+
 namespace reprise {
 namespace {
 
@@ -13,6 +15,17 @@ void LaunchArena::add_block(std::size_t size) {
   block_.memory.reset(new std::byte[block_.size]);
   state_.arena_cursor = block_.memory.get();
   state_.arena_end = state_.arena_cursor + block_.size;
+}
+
+void LaunchArena::end_cache_line() {
+  constexpr std::size_t line_bytes = 64, prefetch_bytes = 8 * line_bytes;
+  std::byte*& cursor = state_.arena_cursor;
+  const std::size_t padding = -reinterpret_cast<std::uintptr_t>(cursor) % line_bytes;
+  cursor += std::min<std::size_t>(padding, state_.arena_end - cursor);
+  // The workers have read a reused block.
+  for (std::size_t offset = 0; offset < std::min<std::size_t>(prefetch_bytes, state_.arena_end - cursor);
+       offset += line_bytes)
+    prefetch_for_writing(cursor + offset);
 }
 
 inline void LaunchArena::hold_future(FutureState& future) {

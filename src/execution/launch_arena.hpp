@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "messaging/execution_state.hpp"
@@ -22,6 +23,14 @@ class LaunchArena {
   void add_block(std::size_t size);
   /// The memory lives as long as the records of the unreleased fragment.
   std::byte* allocate(std::size_t size) { return state_.allocate(detail::round_up_to_words(size)); }
+  template <class T>
+  std::span<T> allocate_array(std::size_t count) {
+    const std::span array(reinterpret_cast<T*>(allocate(count * sizeof(T))), count);
+    std::uninitialized_value_construct(array.begin(), array.end());
+    return array;
+  }
+  /// Makes later allocations share no cache line with earlier ones, which other threads are about to read.
+  void end_cache_line();
   void hold_futures(const detail::LaunchRecord& record);
   /// `index` is among the local launches of the unreleased fragment.
   [[nodiscard]] const detail::LaunchRecord* get_record(std::size_t index) const { return records_[index]; }

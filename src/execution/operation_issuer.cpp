@@ -53,12 +53,7 @@ void OperationIssuer::release_compiled(const Release& release, std::uint64_t pos
   loop_.run_until([this] { return scheduler_.can_add_fragment(); });
   loop_.wait_for_window(plans.size());
   loop_.count_long_tasks(plans, true);
-  using LaunchInput = ScheduleRunner::LaunchInput;
-  const std::size_t record_count = release.worker_schedule->record_count;
-  auto* launches = reinterpret_cast<LaunchInput*>(arena_.allocate(record_count * sizeof(LaunchInput)));
-  for (std::size_t index = 0; index < record_count; ++index)
-    new (launches + index) LaunchInput{arena_.get_record(index)};
-  scheduler_.add_fragment(release, {launches, record_count}, position);
+  scheduler_.add_fragment(release, arena_, position);
   loop_.end_release();
 }
 

@@ -4,17 +4,23 @@
 
 namespace reprise {
 
+std::string BufferedReduction::fold_results(std::vector<const char*>& addresses) const {
+  addresses.clear();
+  for (const std::uint32_t offset : layout->value_offsets) addresses.push_back(memory + offset);
+  const FloatEnvironmentScope scope(environment);
+  return fold_sequence(reduction, type.scalar, type.size, addresses);
+}
+
 ResultBuffer::ResultBuffer(std::shared_ptr<ResultLayout> layout, FutureState& list, std::uint64_t fragment_index)
-    : layout_(std::move(layout)),
-      fragment_index_(fragment_index),
-      value_bytes_(list.type.size),
-      scalar_(list.type.scalar),
-      list_(&list) {
+    : layout_(std::move(layout)), last_fragment_index_(fragment_index), list_(&list) {
   // The stamps of a reused buffer are those of an earlier fragment.
   if (layout_->free_buffers.empty()) layout_->free_buffers.emplace_back(layout_->line_count);
   lines_ = std::move(layout_->free_buffers.back());
   layout_->free_buffers.pop_back();
-  memory_ = reinterpret_cast<char*>(lines_.data());
+  reduction_ = {.layout = layout_.get(),
+                .memory = reinterpret_cast<char*>(lines_.data()),
+                .fragment_index = fragment_index,
+                .type = list.type};
   list.result_buffer = this;
 }
 
@@ -25,19 +31,12 @@ ResultBuffer::~ResultBuffer() {
 }
 
 bool ResultBuffer::attach_reduction(Reduction reduction, FutureState& result) {
-  if (list_ == nullptr || result_) return false;
-  reduction_ = reduction;
-  environment_ = get_float_environment();
+  if (result_) return false;
+  reduction_.reduction = reduction;
+  reduction_.environment = get_float_environment();
   result_.emplace(result);
   result.result_buffer = this;
   return true;
-}
-
-std::string ResultBuffer::fold_results(std::vector<const char*>& addresses) const {
-  addresses.clear();
-  for (const std::uint32_t offset : layout_->value_offsets) addresses.push_back(get_address(offset));
-  const FloatEnvironmentScope scope(environment_);
-  return fold_sequence(reduction_, scalar_, value_bytes_, addresses);
 }
 
 void ResultBuffer::complete_futures(std::vector<const char*>& addresses) {
@@ -46,10 +45,10 @@ void ResultBuffer::complete_futures(std::vector<const char*>& addresses) {
   // The launch record holds one reference. With no other, nothing can read the list.
   if (list.handle_count != 0 || list.reference_count > 1) {
     for (std::size_t point = 0; point < layout_->value_offsets.size(); ++point)
-      list.add_result(list.position + point, {get_address(layout_->value_offsets[point]), value_bytes_});
+      list.add_result(list.position + point, {get_memory() + layout_->value_offsets[point], list.type.size});
   }
   if (!result_) return;
-  (*result_)->value = fold_results(addresses);
+  (*result_)->value = reduction_.fold_results(addresses);
   (*result_)->set_ready();
 }
 

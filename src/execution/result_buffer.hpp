@@ -12,51 +12,60 @@
 
 namespace reprise {
 
-/// The results of one index launch of a compiled fragment. Each worker that needs their reduction folds them itself, in
-/// point order, so a reduction costs one exchange of cache lines and no work of the issuing thread.
-class alignas(64) ResultBuffer {
+/// The stamp at `address` is 1 + the index of the last compiled fragment that has stored a worker's results there.
+inline std::atomic_ref<std::uint64_t> get_result_stamp(char* address) {
+  return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(address));
+}
+
+/// The reduction of the results of one index launch. Each worker that needs it folds them itself, in point order, so it
+/// costs one exchange of cache lines. Workers get a copy of this, and so read nothing that the issuing thread changes.
+struct BufferedReduction {
+  const ResultLayout* layout = nullptr;
+  char* memory = nullptr;
+  std::uint64_t fragment_index = 0;  ///< Of the launch, among the compiled fragments.
+  FloatEnvironment environment{};
+  ElementType type{};
+  Reduction reduction = Reduction::sum;
+
+  [[nodiscard]] bool is_complete() const {
+    bool is_complete = true;  // Without an early exit, the cache misses overlap.
+    for (const std::uint32_t offset : layout->stamp_offsets)
+      is_complete &= get_result_stamp(memory + offset).load(std::memory_order_acquire) == fragment_index + 1;
+    return is_complete;
+  }
+  /// Requires is_complete(). `addresses` is scratch memory.
+  [[nodiscard]] std::string fold_results(std::vector<const char*>& addresses) const;
+};
+
+/// Owns the results of one index launch of a compiled fragment. Only the issuing thread uses it.
+class ResultBuffer {
  public:
-  /// `list` must outlive the call of complete_futures(). `fragment_index` counts the compiled fragments.
+  /// `list` must outlive the call of complete_futures().
   ResultBuffer(std::shared_ptr<ResultLayout> layout, FutureState& list, std::uint64_t fragment_index);
   ResultBuffer(const ResultBuffer&) = delete;
   ResultBuffer& operator=(const ResultBuffer&) = delete;
   ~ResultBuffer();
 
-  /// Makes `result` the reduction of the values, unless they have one already. No launch may have taken `result`.
+  /// Makes `result` the reduction of the values, unless they have one already.
   bool attach_reduction(Reduction reduction, FutureState& result);
+  /// For a task of the fragment `fragment_index` that takes the result of attach_reduction().
+  const BufferedReduction& add_reader(std::uint64_t fragment_index) {
+    last_fragment_index_ = fragment_index;
+    return reduction_;
+  }
   /// Sets the values of the list and of its reduction. All points must have finished. `addresses` is scratch memory.
   void complete_futures(std::vector<const char*>& addresses);
 
-  // The workers may call the following functions.
-
-  [[nodiscard]] std::uint64_t get_fragment_index() const { return fragment_index_; }
-  [[nodiscard]] std::size_t get_worker_count() const { return layout_->stamp_offsets.size(); }
-  [[nodiscard]] char* get_address(std::uint32_t offset) const { return memory_ + offset; }
-  void set_stamp(std::uint32_t offset) { get_stamp(offset).store(fragment_index_ + 1, std::memory_order_release); }
-  [[nodiscard]] bool is_complete() const {
-    bool is_complete = true;  // Without an early exit, the cache misses overlap.
-    for (const std::uint32_t offset : layout_->stamp_offsets)
-      is_complete &= get_stamp(offset).load(std::memory_order_acquire) == fragment_index_ + 1;
-    return is_complete;
-  }
-  /// Requires is_complete() and a reduction. `addresses` is scratch memory.
-  [[nodiscard]] std::string fold_results(std::vector<const char*>& addresses) const;
+  [[nodiscard]] char* get_memory() const { return reduction_.memory; }
+  [[nodiscard]] std::uint64_t get_fragment_index() const { return reduction_.fragment_index; }
+  /// The last fragment that writes or reads the buffer.
+  [[nodiscard]] std::uint64_t get_last_fragment_index() const { return last_fragment_index_; }
 
  private:
-  [[nodiscard]] std::atomic_ref<std::uint64_t> get_stamp(std::uint32_t offset) const {
-    return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(get_address(offset)));
-  }
-
-  // The workers read only the first cache line.
   std::shared_ptr<ResultLayout> layout_;
-  char* memory_;
-  std::uint64_t fragment_index_;
-  std::uint32_t value_bytes_;
-  ScalarType scalar_;
-  Reduction reduction_ = Reduction::sum;
-  FloatEnvironment environment_{};
-
-  alignas(64) std::vector<ResultLine> lines_;
+  std::vector<ResultLine> lines_;
+  BufferedReduction reduction_;
+  std::uint64_t last_fragment_index_;
   FutureState* list_;  ///< Null after complete_futures().
   std::optional<FutureReference> result_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "execution/spin_lock.hpp"
+
 namespace reprise {
 namespace {
 
@@ -10,24 +12,43 @@ namespace {
 constexpr std::size_t min_folded_future_count = 4;
 /// Reading the counters of all lanes slows them, so only every so many calls do that while lane 0 is busy.
 constexpr std::uint64_t lane_scan_period = 32;
+/// A worker that has run a task polls this often for the next one, before it starts to count idle time.
+constexpr int max_busy_poll_count = 128;
+/// The workers may be polling a nearer entry.
+constexpr std::size_t entry_prefetch_distance = 3;
 
 }  // namespace
 
-void ScheduleRunner::publish_fragment(const WorkerSchedule& schedule, std::span<LaunchInput> launches,
-                                      std::uint64_t first_operation, std::uint64_t position) {
+void ScheduleRunner::publish_fragment(const WorkerSchedule& schedule, LaunchArena& arena, std::uint64_t first_operation,
+                                      std::uint64_t position) {
+  const std::span launches = arena.allocate_array<LaunchInput>(schedule.record_count);
+  for (std::size_t index = 0; index < launches.size(); ++index) {
+    launches[index].record = arena.get_record(index);
+    const std::span futures = launches[index].record->get_futures();
+    std::span<BufferedReduction> reductions;
+    for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
+      ResultBuffer* buffer = get_state(futures[ordinal]).result_buffer;
+      if (buffer == nullptr) continue;
+      if (reductions.empty()) reductions = arena.allocate_array<BufferedReduction>(futures.size());
+      reductions[ordinal] = buffer->add_reader(published_count_);
+    }
+    launches[index].reductions = reductions.data();
+  }
   for (const WorkerSchedule::ListLaunch& launch : schedule.list_launches) {
     LaunchInput& input = launches[launch.record_index];
     FutureState& list = get_state(input.record->result);
     list.is_ready = false;
     list.pending_point_count += launch.point_count;
-    if (launch.layout) input.results = &buffers_.emplace_back(launch.layout, list, published_count_);
+    if (launch.layout) input.result_memory = buffers_.emplace_back(launch.layout, list, published_count_).get_memory();
   }
+  arena.end_cache_line();
   Entry& entry = entries_[published_count_ % max_entry_count];
   entry.schedule = &schedule;
   entry.launches = launches.data();
   entry.first_operation = first_operation;
   entry.position = position;
   entry.sequence_number.store(++published_count_);
+  prefetch_for_writing(&entries_[(published_count_ + entry_prefetch_distance) % max_entry_count]);
 }
 
 std::uint64_t ScheduleRunner::count_finished_fragments() const {
@@ -42,50 +63,56 @@ std::uint64_t ScheduleRunner::retire_fragments(std::uint64_t issued_count) {
   calls_until_scan_ = should_scan ? lane_scan_period : calls_until_scan_ - 1;
   retired_count_ = std::max(retired_count_, should_scan ? count_finished_fragments()
                                                         : lanes_[0].common_count.load(std::memory_order_acquire));
-  while (reader_counts_.size() != buffers_.size() &&
-         buffers_[reader_counts_.size()].get_fragment_index() < retired_count_) {
-    reader_counts_.push_back(published_count_);  // Later fragments find the futures ready.
-    buffers_[reader_counts_.size() - 1].complete_futures(addresses_);
-  }
-  for (; !reader_counts_.empty() && reader_counts_.front() <= retired_count_; reader_counts_.pop_front())
+  while (completed_buffer_count_ != buffers_.size() &&
+         buffers_[completed_buffer_count_].get_fragment_index() < retired_count_)
+    buffers_[completed_buffer_count_++].complete_futures(addresses_);
+  for (;
+       completed_buffer_count_ > min_folded_future_count && buffers_.front().get_last_fragment_index() < retired_count_;
+       --completed_buffer_count_)
     buffers_.pop_front();
   return is_drained() ? issued_count : entries_[retired_count_ % max_entry_count].first_operation;
 }
 
-FutureState* ScheduleRunner::resolve_future(Lane& lane, FutureState& future) {
-  if (std::atomic_ref(future.is_ready).load(std::memory_order_acquire)) return &future;
-  const ResultBuffer* buffer = future.result_buffer;
-  if (buffer == nullptr) return nullptr;
+FutureState* ScheduleRunner::fold_reduction(Lane& lane, const BufferedReduction& reduction) {
   FoldedFuture* oldest = nullptr;
   for (FoldedFuture& folded : lane.folded_futures) {
-    if (folded.state.position == future.position) {
+    if (folded.memory == reduction.memory && folded.fragment_index == reduction.fragment_index) {
       folded.last_use = lane.launch_count;
       return &folded.state;
     }
     if (oldest == nullptr || folded.last_use < oldest->last_use) oldest = &folded;
   }
-  if (!buffer->is_complete()) return nullptr;
-  if (buffer->get_worker_count() == lanes_.size() &&
-      buffer->get_fragment_index() > lane.common_count.load(std::memory_order_relaxed))
-    lane.common_count.store(buffer->get_fragment_index(), std::memory_order_release);
-  if (lane.folded_futures.size() < min_folded_future_count || oldest->last_use == lane.launch_count)
+  if (!reduction.is_complete()) return nullptr;
+  if (reduction.layout->stamp_offsets.size() == lanes_.size() &&
+      reduction.fragment_index > lane.common_count.load(std::memory_order_relaxed))
+    lane.common_count.store(reduction.fragment_index, std::memory_order_release);
+  if (oldest == nullptr || lane.folded_futures.size() < min_folded_future_count ||
+      oldest->last_use == lane.launch_count)
     oldest = &lane.folded_futures.emplace_back();
+  oldest->memory = reduction.memory;
+  oldest->fragment_index = reduction.fragment_index;
   oldest->last_use = lane.launch_count;
-  oldest->state.position = future.position;
-  oldest->state.type = future.type;
-  oldest->state.value = buffer->fold_results(lane.addresses);
+  oldest->state.type = reduction.type;
+  oldest->state.value = reduction.fold_results(lane.addresses);
   return &oldest->state;
 }
 
-bool ScheduleRunner::resolve_record(Lane& lane, const detail::LaunchRecord& record) {
+bool ScheduleRunner::resolve_record(Lane& lane, const LaunchInput& launch) {
+  const detail::LaunchRecord& record = *launch.record;
   lane.record = &record;
   if (record.future_count == 0) return true;
-  lane.futures.clear();
-  for (detail::FutureHeader* future : record.get_futures()) {
-    if (lane.futures.emplace_back(resolve_future(lane, get_state(future))) == nullptr) return false;
+  lane.futures.assign(record.get_futures().begin(), record.get_futures().end());
+  for (std::size_t ordinal = 0; ordinal < lane.futures.size(); ++ordinal) {
+    detail::FutureHeader*& future = lane.futures[ordinal];
+    if (launch.reductions != nullptr && launch.reductions[ordinal].memory != nullptr) {
+      future = fold_reduction(lane, launch.reductions[ordinal]);
+      if (future == nullptr) return false;
+    } else if (!std::atomic_ref(get_state(future).is_ready).load(std::memory_order_acquire)) {
+      return false;
+    }
   }
   ++lane.launch_count;
-  if (std::ranges::equal(lane.futures, record.get_futures())) return true;
+  if (launch.reductions == nullptr) return true;
   const auto* begin = reinterpret_cast<const std::byte*>(&record);
   const std::byte* first =
       record.predicate_count == 0
@@ -113,7 +140,7 @@ const ScheduleRunner::Entry* ScheduleRunner::find_ready_step(std::size_t lane_in
   const auto& [steps, waits] = entry->schedule->lanes[lane_index];
   const WorkerSchedule::Step& step = steps[lane.step_index];
   if (const std::uint32_t record_index = step.plan->record_index; record_index != lane.record_index) {
-    if (!resolve_record(lane, *entry->launches[record_index].record)) return nullptr;
+    if (!resolve_record(lane, entry->launches[record_index])) return nullptr;
     lane.record_index = record_index;
   }
   if (lane.step_index == 0) {
@@ -144,9 +171,13 @@ bool ScheduleRunner::run_step(std::size_t lane_index, WorkerScratch& scratch) {
   if (step.plan->is_plain) {
     OperationRunner::run_plain_task(input);
   } else {
-    ResultBuffer* results = entry->launches[step.plan->record_index].results;
-    runner_.run_task(input, scratch, results != nullptr ? results->get_address(step.value_offset) : nullptr);
-    if (step.stamp_offset != WorkerSchedule::no_offset) results->set_stamp(step.stamp_offset);
+    char* results = entry->launches[step.plan->record_index].result_memory;
+    if (results != nullptr) prefetch_for_writing(results + step.value_offset);
+    runner_.run_task(input, scratch, results != nullptr ? results + step.value_offset : nullptr);
+    if (results != nullptr && step.stamp_offset != WorkerSchedule::no_offset) {
+      get_result_stamp(results + step.stamp_offset)
+          .store(lane.finished_count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+    }
   }
   lane.operation_end.store(entry->first_operation + step.offset + 1, std::memory_order_release);
   if (++lane.step_index == steps.size()) finish_fragment(lane);
@@ -190,7 +221,14 @@ bool ScheduleRunner::has_ready_task(std::size_t worker_index) {
 
 bool ScheduleRunner::run_tasks(std::size_t worker_index, WorkerScratch& scratch, const std::atomic<bool>& is_stopping) {
   bool has_run = false;
-  while (!is_stopping.load(std::memory_order_relaxed) && run_step(worker_index, scratch)) has_run = true;
+  for (int poll_count = 0; poll_count >= 0 && !is_stopping.load(std::memory_order_relaxed); --poll_count) {
+    if (run_step(worker_index, scratch)) {
+      has_run = true;
+      poll_count = max_busy_poll_count;
+    } else {
+      pause_processor();
+    }
+  }
   if (!is_substitute(worker_index) || !lock_abandoned_lane()) return has_run;
   while (!is_stopping.load(std::memory_order_relaxed) && run_step(0, scratch)) has_run = true;
   is_issuer_lane_locked_.store(false, std::memory_order_release);

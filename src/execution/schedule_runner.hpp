@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "execution/launch_arena.hpp"
 #include "execution/operation_runner.hpp"
 #include "execution/result_buffer.hpp"
 
@@ -17,12 +18,6 @@ namespace reprise {
 /// Lane 0 belongs to the issuing thread. While the program computes, the last worker runs that lane too.
 class ScheduleRunner {
  public:
-  /// What one instance of a launch adds to the schedule.
-  struct LaunchInput {
-    const detail::LaunchRecord* record = nullptr;
-    ResultBuffer* results = nullptr;
-  };
-
   ScheduleRunner(std::size_t worker_count, OperationRunner& runner)
       : runner_(runner), lanes_(worker_count), entries_(worker_count > 1 ? max_entry_count : 0) {}
 
@@ -30,9 +25,9 @@ class ScheduleRunner {
 
   [[nodiscard]] bool is_drained() const { return retired_count_ == published_count_; }
   [[nodiscard]] bool is_full() const { return published_count_ - retired_count_ == entries_.size(); }
-  /// `launches` has the records, and must stay valid until the fragment is retired. All operations before
-  /// `first_operation` that belong to no compiled fragment must have finished.
-  void publish_fragment(const WorkerSchedule& schedule, std::span<LaunchInput> launches, std::uint64_t first_operation,
+  /// `arena` has the fragment's records. All operations before `first_operation` that belong to no compiled fragment
+  /// must have finished.
+  void publish_fragment(const WorkerSchedule& schedule, LaunchArena& arena, std::uint64_t first_operation,
                         std::uint64_t position);
   /// Runs up to `limit` tasks of lane 0, and returns their number.
   std::size_t run_issuer_tasks(std::size_t limit, WorkerScratch& scratch);
@@ -58,6 +53,13 @@ class ScheduleRunner {
   static constexpr std::size_t max_entry_count = 256;
   static constexpr std::uint32_t no_record = ~std::uint32_t{0};
 
+  /// What one instance of a launch adds to the schedule.
+  struct LaunchInput {
+    const detail::LaunchRecord* record = nullptr;
+    char* result_memory = nullptr;
+    /// Null, or one for each future of `record`. A future that is no such reduction has a null `memory`.
+    const BufferedReduction* reductions = nullptr;
+  };
   struct alignas(64) Entry {
     std::atomic<std::uint64_t> sequence_number = 0;  ///< 1 + the index of the fragment.
     const WorkerSchedule* schedule = nullptr;
@@ -65,9 +67,11 @@ class ScheduleRunner {
     std::uint64_t first_operation = 0;
     std::uint64_t position = 0;
   };
-  /// A lane's own result of a reduction whose future was not ready.
+  /// A lane's own result of a BufferedReduction.
   struct FoldedFuture {
     FutureState state;
+    const char* memory = nullptr;
+    std::uint64_t fragment_index = 0;
     std::uint64_t last_use = 0;  ///< A value of Lane::launch_count.
   };
   // Members are grouped on cache lines by the threads that read them.
@@ -97,9 +101,9 @@ class ScheduleRunner {
   }
   [[nodiscard]] std::uint64_t count_finished_fragments() const;
   /// Returns null while the value is not available.
-  FutureState* resolve_future(Lane& lane, FutureState& future);
-  /// Sets Lane::record, or returns false if a future of `record` is not available.
-  bool resolve_record(Lane& lane, const detail::LaunchRecord& record);
+  FutureState* fold_reduction(Lane& lane, const BufferedReduction& reduction);
+  /// Sets Lane::record, or returns false if a future of `launch` is not available.
+  bool resolve_record(Lane& lane, const LaunchInput& launch);
   /// Returns the entry of the lane's next step if that can run, and otherwise null.
   const Entry* find_ready_step(std::size_t lane_index);
   /// Returns false if no step is ready.
@@ -116,8 +120,7 @@ class ScheduleRunner {
   std::uint64_t retired_count_ = 0;
   std::uint64_t calls_until_scan_ = 0;
   std::deque<ResultBuffer> buffers_;
-  /// For each buffer whose futures are complete: the fragments that may read it.
-  std::deque<std::uint64_t> reader_counts_;
+  std::size_t completed_buffer_count_ = 0;  ///< The futures of the first ones are complete.
   std::vector<const char*> addresses_;
 
   alignas(64) std::atomic<bool> is_issuer_lane_locked_ = false;

@@ -58,6 +58,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       messages_(window_size_),
       workers_(options.worker_count),
       schedules_(options.worker_count, runner),
+      cpu_spreader_(options.worker_count, is_distributed_),
       issued_count_(options.initial_position),
       first_pending_(options.initial_position) {
   workers_[0].scratch.is_issuer = !(is_concurrent_ && is_distributed_);  // It posts its results during a lease.
@@ -313,17 +314,17 @@ void Scheduler::publish() {
   }
 }
 
-void Scheduler::add_fragment(const Release& release, std::span<ScheduleRunner::LaunchInput> launches,
-                             std::uint64_t position) {
+void Scheduler::add_fragment(const Release& release, LaunchArena& arena, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
   const OperationPlan& first = plans.front();
   const std::uint64_t first_operation =
-      add_operation({&first, launches[first.record_index].record, position + first.position_offset}, {}, 0).index;
+      add_operation({&first, arena.get_record(first.record_index), position + first.position_offset}, {}, 0).index;
   issued_count_ = first_operation + plans.size();
-  schedules_.publish_fragment(*release.worker_schedule, launches, first_operation, position);
+  schedules_.publish_fragment(*release.worker_schedule, arena, first_operation, position);
   if (sleeping_worker_count_.load() != 0) {
     for (std::size_t index = 1; index < workers_.size(); ++index) wake_worker(index);
   }
+  cpu_spreader_.record_cpu(0);
   const FloatEnvironmentScope scope;
   schedules_.run_issuer_tasks(max_tasks_between_fragments, workers_[0].scratch);
 }
@@ -375,6 +376,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
 
 std::size_t Scheduler::run_operations(std::size_t limit) {
   if (!is_concurrent_) return run_on_issuer<false>(limit);
+  cpu_spreader_.record_cpu(0);
   return has_compiled_fragments() ? schedules_.run_issuer_tasks(limit, workers_[0].scratch)
                                   : run_on_issuer<true>(limit);
 }
@@ -454,7 +456,10 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
     schedules_.check_issuer(worker_index);
     if (now - start_time >= max_worker_spin_duration) return std::nullopt;
-    if (now - start_time >= worker_yield_delay) std::this_thread::yield();
+    if (now - start_time >= worker_yield_delay) {
+      cpu_spreader_.leave_shared_cpu(worker_index, now);
+      std::this_thread::yield();
+    }
     check_time = now + steal_delay;
   }
   return false;
@@ -499,6 +504,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
         worker.idle_time.store(offset, std::memory_order_relaxed);
         should_steal = wait_for_work(worker_index, now, spin_policy.should_spin(now));
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
+        cpu_spreader_.record_cpu(worker_index);
       }
     }
   } catch (const std::exception&) {

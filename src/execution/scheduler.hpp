@@ -14,6 +14,7 @@
 
 #include "analysis/recording.hpp"
 #include "execution/chain_runner.hpp"
+#include "execution/cpu_spreader.hpp"
 #include "execution/operation_runner.hpp"
 #include "execution/progress_thread.hpp"
 #include "execution/schedule_runner.hpp"
@@ -97,7 +98,7 @@ class Scheduler {
   }
   /// Publishes a fragment that has a Release::worker_schedule, and runs this thread's ready tasks. Only its first
   /// operation enters the ring, where it stays unfinished until all of them are retired.
-  void add_fragment(const Release& release, std::span<ScheduleRunner::LaunchInput> launches, std::uint64_t position);
+  void add_fragment(const Release& release, LaunchArena& arena, std::uint64_t position);
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
   [[nodiscard]] bool has_finished_predecessors(const Operation& operation) const {
@@ -197,7 +198,7 @@ class Scheduler {
     alignas(64) std::atomic<bool> is_polling = false;
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
-    std::atomic<std::uint64_t> finished_count = 0;
+    alignas(64) std::atomic<std::uint64_t> finished_count = 0;
     std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
@@ -276,6 +277,7 @@ class Scheduler {
   std::vector<std::string> messages_;
   std::vector<Worker> workers_;
   ScheduleRunner schedules_;
+  CpuSpreader cpu_spreader_;
   std::unique_ptr<ProgressThread> progress_thread_;
 
   alignas(64) std::uint64_t issued_count_;

@@ -11,6 +11,15 @@ inline void pause_processor() {
 #endif
 }
 
+/// Starts to take the cache line of `address` from the cores that have read it.
+inline void prefetch_for_writing(const void* address) {
+#if defined(__x86_64__)
+  __asm__ volatile("prefetchw (%0)" : : "r"(address));  // The builtin needs -mprfchw for this instruction.
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
 /// For a lock that is held for a few nanoseconds.
 template <bool IsConcurrent>
 class SpinGuard {

@@ -28,7 +28,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   static constexpr std::string_view overflow_marker = "!";
 
   ElementType type;
-  /// Of a list or its reduction, while a compiled fragment has the values. Only valid while `is_ready` is false.
+  /// Of a list or its reduction, while a compiled fragment has the values. Workers do not read this.
   ResultBuffer* result_buffer = nullptr;
 
   bool is_ready = false;     ///< `value` is complete on this node.
