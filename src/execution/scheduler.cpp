@@ -12,7 +12,9 @@ namespace {
 /// Outlasts a long task or a preemption of another worker.
 constexpr auto max_worker_spin_duration = std::chrono::milliseconds(20);
 /// After this, a spinning worker lets background threads and processes use its core.
-constexpr auto worker_yield_delay = std::chrono::microseconds(50);
+constexpr auto worker_yield_delay = std::chrono::microseconds(200);
+/// A worker that has waited this long may be keeping another from their common CPU.
+constexpr auto cpu_check_delay = std::chrono::microseconds(50);
 /// A spinning worker steals only from one that has had work at two checks this far apart. A short task runs sooner on
 /// the worker whose cache has its tile.
 constexpr auto steal_delay = std::chrono::microseconds(10);
@@ -353,9 +355,11 @@ Operation* Scheduler::take_operation_of(std::size_t worker_index) {
 }
 
 Operation* Scheduler::find_operation(std::size_t worker_index) {
+  // Workers sleep when the cores are contended, and one that is polling may then have been preempted.
+  const bool trusts_polling = sleeping_worker_count_.load(std::memory_order_relaxed) == 0;
   for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
     const std::size_t victim = worker_index + offset - (worker_index + offset < workers_.size() ? 0 : workers_.size());
-    if (offset != 0 && workers_[victim].is_polling.load(std::memory_order_relaxed)) continue;
+    if (offset != 0 && trusts_polling && workers_[victim].is_polling.load(std::memory_order_relaxed)) continue;
     if (Operation* operation = take_operation_of(victim)) return operation;
   }
   return nullptr;
@@ -442,8 +446,8 @@ bool Scheduler::announce_sleep() {
 }
 
 std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration start_time) {
-  const Worker& worker = workers_[worker_index];
-  const Worker* victim = nullptr;
+  Worker& worker = workers_[worker_index];
+  Worker* victim = nullptr;
   for (Duration check_time = start_time + steal_delay; !is_stopping_.load(std::memory_order_relaxed);) {
     for (int count = 0; count < polls_per_clock_read; ++count) {
       if (worker.has_work() || schedules_.has_ready_task(worker_index)) return false;
@@ -451,14 +455,19 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     }
     const Duration now = get_system_clock().get_time();
     if (now < check_time) continue;
-    if (victim != nullptr && victim->has_work()) return true;
+    if (victim != nullptr && victim->has_work()) {
+      victim->is_polling.store(false, std::memory_order_relaxed);  // It has been preempted if it is polling.
+      return true;
+    }
     const auto busy_worker = std::ranges::find_if(workers_, &Worker::has_work);
     victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
     schedules_.check_issuer(worker_index);
     if (now - start_time >= max_worker_spin_duration) return std::nullopt;
+    if (now - start_time >= cpu_check_delay) cpu_spreader_.leave_shared_cpu(worker_index, now);
     if (now - start_time >= worker_yield_delay) {
-      cpu_spreader_.leave_shared_cpu(worker_index, now);
+      worker.is_polling.store(false, std::memory_order_relaxed);
       std::this_thread::yield();
+      worker.is_polling.store(true, std::memory_order_relaxed);
     }
     check_time = now + steal_delay;
   }
