@@ -43,7 +43,8 @@ std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const 
 }
 
 bool OperationIssuer::should_compile(const Recording& recording) {
-  return options_.is_compilation_forced ||
+  if (options_.is_compilation_forced) return true;
+  return !scheduler_.has_contention() &&
          selector_.should_compile(get_system_clock().get_time(), scheduler_.get_first_pending(),
                                   recording.operations.size(), recording.operations.back().record_index + 1);
 }

@@ -10,10 +10,11 @@ using namespace std::chrono_literals;
 
 /// Longer than a typical preemption of a worker.
 constexpr Duration min_selection_interval = 5ms;
-/// After an interval of this length, one slow result suffices.
-constexpr Duration conclusive_interval = 100ms;
-constexpr std::uint32_t max_slow_interval_count = 3;
-constexpr Duration min_probe_backoff = 500ms, max_selection_backoff = 8s;
+/// The fastest of this many intervals gives the dynamic scheduler's cost, so that one stall does not disqualify it.
+constexpr std::uint32_t min_dynamic_interval_count = 3;
+/// How much compiled schedules may lose at the start of a trial, and after they have been faster.
+constexpr Duration initial_saved_time = 5ms, max_saved_time = 20ms;
+constexpr Duration min_probe_backoff = 1s, max_selection_backoff = 8s;
 /// Compiled schedules are tried if a launch or a task is shorter than this.
 constexpr Duration max_compiled_launch_duration = 200us, max_compiled_task_duration = 10us;
 /// The dynamic scheduler itself can take this long for each operation, whatever the worker count.
@@ -27,51 +28,53 @@ bool ScheduleSelector::should_compile(Duration now, std::uint64_t retired_count,
                                       std::uint64_t launch_count) {
   task_count_ += task_count;
   launch_count_ += launch_count;
-  const Duration elapsed = now - start_time_;
-  if (has_started_ && (elapsed < min_selection_interval || retired_count == start_retired_count_))
-    return state_ != State::dynamic;
-  const bool was_dynamic = state_ == State::dynamic;
+  if (has_started_ && (now - start_time_ < min_selection_interval || retired_count == start_retired_count_))
+    return is_compiled_;
+  const bool was_compiled = is_compiled_;
   if (has_started_) {
-    state_ =
-        choose_state(now, elapsed,
-                     elapsed * cost_operation_count / static_cast<Duration::rep>(retired_count - start_retired_count_));
+    const auto operation_count = static_cast<Duration::rep>(retired_count - start_retired_count_);
+    is_compiled_ = was_compiled ? should_stay_compiled(now, operation_count) : should_start_trial(now, operation_count);
   }
   // A change drains the operations of the other scheduler, so the next interval starts after this fragment.
-  has_started_ = was_dynamic == (state_ == State::dynamic);
+  has_started_ = was_compiled == is_compiled_;
   start_time_ = now;
   start_retired_count_ = retired_count;
   task_count_ = launch_count_ = 0;
-  return state_ != State::dynamic;
+  return is_compiled_;
 }
 
-ScheduleSelector::State ScheduleSelector::choose_state(Duration now, Duration elapsed, Duration cost) {
-  if (state_ == State::dynamic) {
-    const auto tasks_per_launch = static_cast<Duration::rep>(task_count_ / launch_count_);
-    const bool has_short_tasks =
-        cost * tasks_per_launch < max_compiled_launch_duration * cost_operation_count ||
-        cost < std::max(max_compiled_task_duration / worker_count_, max_dynamic_overhead) * cost_operation_count;
-    // Single launches cost the issuing thread as much either way, and one fragment of them keeps few workers busy.
-    if (now < switch_time_ || tasks_per_launch < 2 || !has_short_tasks) return State::dynamic;
-    dynamic_cost_ = cost;
-    slow_interval_count_ = 0;
-    return State::trial;
-  }
-  if (cost < dynamic_cost_ * 15 / 16) {
-    slow_interval_count_ = 0;
-    if (state_ == State::trial) {
-      probe_backoff_ = std::clamp(2 * probe_backoff_, min_probe_backoff, max_selection_backoff);
-      switch_time_ = now + probe_backoff_;
-    }
-    if (now < switch_time_) return State::compiled;
+bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_count) {
+  if (now < switch_time_) return false;
+  const Duration cost = (now - start_time_) * cost_operation_count / operation_count;
+  dynamic_cost_ = dynamic_interval_count_ == 0 ? cost : std::min(dynamic_cost_, cost);
+  if (++dynamic_interval_count_ < min_dynamic_interval_count) return false;
+  dynamic_interval_count_ = 0;
+  const auto tasks_per_launch = static_cast<Duration::rep>(task_count_ / launch_count_);
+  const bool has_short_tasks =
+      dynamic_cost_ * tasks_per_launch < max_compiled_launch_duration * cost_operation_count ||
+      dynamic_cost_ < std::max(max_compiled_task_duration / worker_count_, max_dynamic_overhead) * cost_operation_count;
+  // Single launches cost the issuing thread as much either way, and one fragment of them keeps few workers busy.
+  if (tasks_per_launch < 2 || !has_short_tasks) return false;
+  saved_time_ = initial_saved_time;
+  probe_backoff_ = std::clamp(2 * probe_backoff_, min_probe_backoff, max_selection_backoff);
+  switch_time_ = now + probe_backoff_;
+  return true;
+}
+
+bool ScheduleSelector::should_stay_compiled(Duration now, Duration::rep operation_count) {
+  // At equal rates the dynamic scheduler wins, since it adapts to the next change of the load.
+  const Duration allowed_duration = dynamic_cost_ * operation_count / cost_operation_count * 15 / 16;
+  saved_time_ = std::min(max_saved_time, saved_time_ + allowed_duration - (now - start_time_));
+  if (saved_time_ >= Duration::zero()) {
+    if (now < switch_time_) return true;
     trial_backoff_ = min_backoff;
-    return State::dynamic;
+    return false;
   }
-  if (++slow_interval_count_ < max_slow_interval_count && elapsed < conclusive_interval) return state_;
   // The load may have changed instead, so a scheduler that has been faster is soon tried again.
   switch_time_ = now + trial_backoff_;
   trial_backoff_ = std::min(2 * trial_backoff_, max_selection_backoff);
   probe_backoff_ = {};
-  return State::dynamic;
+  return false;
 }
 
 }  // namespace reprise

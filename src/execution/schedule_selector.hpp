@@ -19,20 +19,18 @@ class ScheduleSelector {
  private:
   static constexpr Duration min_backoff = std::chrono::milliseconds(10);
 
-  enum class State : std::uint8_t {
-    dynamic,
-    trial,     ///< Compiled, for the first intervals.
-    compiled,  ///< It has been faster than `dynamic_cost_`.
-  };
-
-  /// `cost` is the time for 1,024 operations in the interval that ends at `now`.
-  State choose_state(Duration now, Duration elapsed, Duration cost);
+  /// Both take the interval that ends at `now`, in which `operation_count` operations have finished.
+  bool should_start_trial(Duration now, Duration::rep operation_count);
+  bool should_stay_compiled(Duration now, Duration::rep operation_count);
 
   std::uint32_t worker_count_;
-  State state_ = State::dynamic;
+  bool is_compiled_ = false;
+  /// The time for 1,024 operations in the fastest of the last `dynamic_interval_count_` intervals.
   Duration dynamic_cost_{};
-  std::uint32_t slow_interval_count_ = 0;  ///< Consecutive ones with compiled schedules.
-  Duration switch_time_{};                 ///< When the other scheduler is tried next.
+  std::uint32_t dynamic_interval_count_ = 0;
+  Duration
+      saved_time_{};  ///< By compiled schedules against `dynamic_cost_`, within bounds. They end if it is negative.
+  Duration switch_time_{};  ///< When the other scheduler is tried next.
   Duration trial_backoff_ = min_backoff;
   Duration probe_backoff_{};
 

@@ -500,6 +500,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
   register_task_thread();
   SpinPolicy spin_policy(may_spin_);
   bool should_steal = true;
+  bool is_contended = false;
   try {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       if (schedules_.run_tasks(worker_index, worker.scratch, is_stopping_)) {
@@ -511,7 +512,10 @@ void Scheduler::run_worker(std::size_t worker_index) {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;
         worker.idle_time.store(offset, std::memory_order_relaxed);
-        should_steal = wait_for_work(worker_index, now, spin_policy.should_spin(now));
+        const bool should_spin = spin_policy.should_spin(now);
+        if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
+          contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
+        should_steal = wait_for_work(worker_index, now, should_spin);
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
         cpu_spreader_.record_cpu(worker_index);
       }

@@ -93,6 +93,8 @@ class Scheduler {
   }
   void publish();
   [[nodiscard]] bool has_compiled_fragments() const { return !schedules_.is_drained(); }
+  /// Whether a worker has stopped spinning because it competes for its core. Every lane would then wait for it.
+  [[nodiscard]] bool has_contention() const { return contended_worker_count_.load(std::memory_order_relaxed) != 0; }
   [[nodiscard]] bool can_add_fragment() const {
     return has_compiled_fragments() ? !schedules_.is_full() : is_drained();
   }
@@ -289,6 +291,7 @@ class Scheduler {
 
   alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;
   std::atomic<std::uint64_t> awaited_operation_ = ~std::uint64_t{0};  ///< Finishing it wakes the issuing thread.
+  std::atomic<std::int32_t> contended_worker_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_progress_thread_sleeping_ = false;
   /// 1 + the slot at the top of a stack that is linked by Operation::next_waiter, or 0.

@@ -16,13 +16,18 @@ class ScheduleSelection : public ::testing::Test {
     Duration compiled_time{};
     for (const Duration end_time = now_ + 20s; now_ < end_time; retired_count_ += task_count) {
       const bool is_compiled = selector_.should_compile(now_, retired_count_, task_count, 1);
-      now_ += is_compiled ? compiled_duration : dynamic_duration;
-      if (is_compiled) compiled_time += compiled_duration;
+      const bool has_stall = is_compiled && ++compiled_count_ % 400 == 0;
+      const Duration duration = is_compiled ? compiled_duration + (has_stall ? stall_duration : 0ms) : dynamic_duration;
+      now_ += duration;
+      if (is_compiled) compiled_time += duration;
     }
     return 100 * compiled_time / 20s;
   }
 
+  Duration stall_duration{};  ///< Of every 400th compiled launch.
+
  private:
+  std::uint64_t compiled_count_ = 0;
   ScheduleSelector selector_{16};
   Duration now_ = 1h;
   std::uint64_t retired_count_ = 0;
@@ -39,6 +44,12 @@ TEST_F(ScheduleSelection, NoticesThatTheDynamicSchedulerHasBecomeFaster) {
   EXPECT_GE(measure_compiled_percent(150us, 60us), 99);
   EXPECT_LE(measure_compiled_percent(30us, 60us), 42);
   EXPECT_LE(measure_compiled_percent(30us, 60us), 1);
+}
+
+// Most intervals are faster, but not their sum.
+TEST_F(ScheduleSelection, CountsTheStallsOfCompiledSchedules) {
+  stall_duration = 30ms;
+  EXPECT_LE(measure_compiled_percent(60us, 30us), 5);
 }
 
 TEST_F(ScheduleSelection, NeverCompilesLongTasks) { EXPECT_EQ(measure_compiled_percent(2ms, 1ms), 0); }
