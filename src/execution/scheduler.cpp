@@ -462,8 +462,10 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     const auto busy_worker = std::ranges::find_if(workers_, &Worker::has_work);
     victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
     schedules_.check_issuer(worker_index);
-    if (now - start_time >= max_worker_spin_duration) return std::nullopt;
-    if (now - start_time >= cpu_check_delay) cpu_spreader_.leave_shared_cpu(worker_index, now);
+    // Under contention, an idle core lets the kernel run the worker for which the others wait.
+    const bool is_contended = has_contention();
+    if (now - start_time >= (is_contended ? worker_yield_delay : max_worker_spin_duration)) return std::nullopt;
+    if (now - start_time >= cpu_check_delay && !is_contended) cpu_spreader_.leave_shared_cpu(worker_index, now);
     if (now - start_time >= worker_yield_delay) {
       worker.is_polling.store(false, std::memory_order_relaxed);
       std::this_thread::yield();
