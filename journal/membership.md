@@ -44,6 +44,12 @@ a machine has joined for them. Without that exception, a quick rolling replaceme
 
 In 6 of the first 500 simulated schedules a SIGTERM still ended in a recovery. The four that were read had workloads that need 20 s or more to reach a checkpoint.
 
+One wrong guess: that a leaving spare needs only a flag in the list of peers. Programs cached that list unless they needed a spare, so a copy on a former
+active node still counted, and the drain left two. Reading the code and one of 3,000 simulated schedules found it independently.
+
+On separate disks and networks, `coastal` went from 12 machines to 3, and outlived its 4 first machines through 4 joins, 2 drains and 2 signals with no recovery.
+Both runs had the checksum and the 22 files of a run without faults. A node left 2.6 to 3.7 s after the request, on a heavily loaded machine. The time that the run loses was not measured.
+
 `reprise drain` and `reprise resize` reach the run through a file beside its status. A socket would need the launcher's secret, which is in no file, and would not work from a login node.
 
 ## Three failure domains

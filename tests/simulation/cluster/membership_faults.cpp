@@ -199,11 +199,11 @@ class RandomChanges : public MembershipDriver {
     cluster_.log(fmt::format("the user resizes the run to {} active nodes", count));
     const cluster::MembershipRequest request{.active_count = count};
     inject_concurrent_fault(request);
-    return wait_until(
-        [&] {
-          return cluster_.get_status().active_nodes.size() == std::min<std::size_t>(count, list_live_nodes().size());
-        },
-        request);
+    const auto has_count = [&] {
+      return cluster_.get_status().active_nodes.size() == std::min<std::size_t>(count, list_live_nodes().size());
+    };
+    // After an earlier cut, a node serves as a spare for 5 minutes, which exceeds one `change_timeout`.
+    return wait_until(has_count, request) || wait_until(has_count, request);
   }
 
   bool drain_nodes() {
