@@ -196,3 +196,18 @@ The layout, the chunks, the codec, the launch without an index and the means are
 | A handle for a mean | The duration is a field whose name has the sum's handle | No new type in four languages, and a jump restores the registry |
 
 Not tested: a paused rank 0 (the merge uses the fence of all outputs), a full disk, and a parallel file system.
+
+## Measurements
+
+On four cores of a machine with a load above 100, so they show only the order of magnitude. No speed work was done.
+
+| Case | Result |
+| --- | --- |
+| `coastal --refine 2 --tiles 20 --steps 1000` on 4 nodes, twice: CPU seconds without output; with a record every 100 steps; with `--wind-field` | 10.4 and 11.1; 12.0 and 12.1; 14.8 and 13.1 |
+| The same in steps/s | 134 and 160; 118 and 116; 99 and 113 |
+| A resume with loop state that adds 10 records of 512 bytes, after 10 and after 2,000, twice | 1.9 and 1.8 s; 1.3 and 1.4 s |
+| Node 0's packs then | 12.3 kB; 12.5 kB |
+| 2,000 such records without other work | 114 s |
+
+The last row is 57 ms for each record: node 0 syncs nine files and directories for each, and does not batch the waiting ones as the design
+proposed. The next steps for D1 are to keep `coastal` from computing and gathering its mesh at each record, and to move the wind's stress into the solver's kernel.

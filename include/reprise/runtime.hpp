@@ -128,7 +128,7 @@ class Runtime {
   template <class T = double>
   Field<T> create_mean(std::string_view name, const Partition& tiles, CallSite site = CallSite::get_current()) {
     static_assert(scalar_type_of<T> == ScalarType::float64, "the sums of a mean have double precision");
-    return {create_dynamic_mean(name, tiles, sizeof(T) / sizeof(double), site)};
+    return {create_dynamic_mean(name, tiles, sizeof(T) / sizeof(double), site)};  // NOLINT(*-sizeof-expression)
   }
   /// Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`.
   template <class T, class Value>

@@ -112,7 +112,7 @@ MetadataFiles read_netcdf_metadata(const Path& path) {
     attributes[dimensions_attribute] = array.at("dimensions");
     array.erase("attributes");
     array[extension_member] = {{"is_netcdf", true}};
-    add_translated_array(name, std::move(array), std::move(attributes), files);
+    add_translated_array(name, std::move(array), attributes, files);
   }
   return files;
 }
@@ -148,7 +148,7 @@ void translate_version_3_array(const std::string& name, const json& document, Me
     std::ranges::replace(dimensions, json(), json(""));
     attributes[dimensions_attribute] = std::move(dimensions);
   }
-  add_translated_array(name, std::move(array), std::move(attributes), files);
+  add_translated_array(name, std::move(array), attributes, files);
 }
 
 void parse_extension(const json& extension, Array& array) {

@@ -23,8 +23,8 @@ constexpr bool accepts_floats(std::index_sequence<Indices...> /*indices*/) {
 
 template <class T, class Float>
 constexpr bool consists_of() {
-  constexpr std::size_t max_member_count = 1024;  // Bounds the time of compilation.
-  constexpr std::size_t member_count = sizeof(T) / sizeof(Float);
+  constexpr std::size_t max_member_count = 1024;                   // Bounds the time of compilation.
+  constexpr std::size_t member_count = sizeof(T) / sizeof(Float);  // NOLINT(*-sizeof-expression)
   if constexpr (std::is_aggregate_v<T> && !std::is_union_v<T> && alignof(T) >= alignof(Float) &&
                 member_count <= max_member_count) {
     return accepts_floats<T, Float>(std::make_index_sequence<member_count>());
