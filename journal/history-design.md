@@ -195,7 +195,7 @@ The layout, the chunks, the codec, the launch without an index and the means are
 | Point 0 on node 0 orders the records | The issuing thread tells the publisher each record's position | The balancer can move a point without elements |
 | A handle for a mean | The duration is a field whose name has the sum's handle | No new type in four languages, and a jump restores the registry |
 
-Not tested: a paused rank 0 (the merge uses the fence of all outputs), a full disk, and a parallel file system.
+One manual run of `coastal --history` with rank 0 paused for 12 s gave the sequential store; no test repeats that. Not tested: a full disk, and a parallel file system.
 
 ## Measurements
 
