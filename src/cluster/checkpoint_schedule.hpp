@@ -71,6 +71,8 @@ class CheckpointSchedule {
   /// nodes.
   bool take_request(Duration time, Duration cpu_time);
   void add_progress(Duration time, std::uint64_t task_position) { lost_time_.add_progress(time, task_position); }
+  /// The program may have started it by itself. A request would then start another one right after it.
+  void handle_snapshot_start(Duration time) { request_time_ = request_time_.value_or(time); }
   void handle_snapshot_end(Duration time) { snapshot_end_time_ = time; }
   /// All copies of the checkpoint are durable.
   void handle_commit_request(Duration time);

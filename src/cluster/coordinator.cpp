@@ -72,6 +72,8 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
   if (const auto* report = std::get_if<NodeReport>(message); schedule_ && report != nullptr)
     schedule_->add_progress(node_.get_time(), report->task_position);
+  if (schedule_ && std::holds_alternative<CheckpointStart>(*message))
+    schedule_->handle_snapshot_start(node_.get_time());
   if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
   if (schedule_ && std::holds_alternative<CommitRequest>(*message)) schedule_->handle_commit_request(node_.get_time());
   node_.state.task_position = program_.get_node_report().task_position;

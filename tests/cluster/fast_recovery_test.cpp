@@ -99,6 +99,17 @@ TEST(CheckpointSchedule, CompletesCheckpointsBetweenFailuresWhateverTheirCost) {
   EXPECT_TRUE(schedule.take_request(800ms, 500ms));
 }
 
+TEST(CheckpointSchedule, CountsTheProgramsOwnCheckpointFromItsStart) {
+  CheckpointSchedule schedule(0s);
+  schedule.handle_snapshot_start(900ms);
+  EXPECT_FALSE(schedule.take_request(1s, 1ms));
+  schedule.handle_snapshot_end(1100ms);
+  schedule.handle_commit_request(1200ms);
+  schedule.handle_acknowledgement();
+  EXPECT_FALSE(schedule.take_request(1800ms, 1ms));
+  EXPECT_TRUE(schedule.take_request(1900ms, 1ms));
+}
+
 /// Runs a program of 1,000 tasks per second, with checkpoints that take 4 s and stall it for `lost_time`. The first
 /// takes 4 times as long. Returns the times of the requests.
 std::vector<Duration> list_request_times(Duration cpu_time, Duration lost_time, std::size_t request_count) {
