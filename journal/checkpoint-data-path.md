@@ -85,7 +85,7 @@ fragment by fragment: snapshots shift the distances of all links across them, an
 | Option | Why |
 | --- | --- |
 | One checksum for a pack and its blocks | It needs a new format, and saves 0.1 ms. The pack's checksum is computed while the block is in the cache, and is the one that holders verify |
-| `O_DIRECT` or recycled files for the copies | About 4 ms of 23. The first needs aligned offsets and a fallback, the second a pool beside garbage collection |
+| `O_DIRECT` or recycled files for the copies | [The first was built later](delivery-rate.md#o_direct). About 4 ms of 23. The first needs aligned offsets and a fallback, the second a pool beside garbage collection |
 | Chunks without replies | It saves 6 small messages, but puts whole packs into the queues ahead of the halos |
 
 ## Compression

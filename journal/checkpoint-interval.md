@@ -48,5 +48,42 @@ between 6 and 10 s. So the interval stays at 6.4 s until that would cost 5%.
 
 ## Large state and frequent failures
 
-**Questions for separate machines.** The development machine has five runnable threads for each core, so it gives no times. Where does a
-one-core machine spend a checkpoint's CPU time, and rank 0's that of a delivery? What do R3 and R4 lose with the schedule below?
+With 1 GiB on each node, the estimate of 15 ns for each byte deferred the first checkpoint to 323 s. And on an overloaded machine with a kill every 3 s, Young's
+interval exceeded the time between failures: ten epochs in a row started from one checkpoint. The development machine had five runnable threads for each core, so
+three clusters answered these questions: where does a one-core machine lose a checkpoint's time, and what do R3 and R4 lose with a new schedule?
+
+| Change | Reason, and own gain |
+| --- | --- |
+| The loss of progress is measured, and may lower the cost from 5 times the CPU time to 1 | Rejected above for its noise. Large state loses seconds, so a prior with the weight of 0.25 s of CPU time serves both. The run's first checkpoint is no sample |
+| No unmeasured estimate defers a checkpoint beyond 15 s | Measured with 20 s on three 8-core machines: first acknowledgements at 32.7, 46.7 and 49.6 s, hence 15. The large `ocean` runs now contain a checkpoint |
+| The interval is at most a third of the time between failures, and is checked at each event instead of each tick | It guarantees progress. A quarter gained nothing: see below. A third was not timed |
+| Spares count failures too | After each loss of the coordinator, its successor knew no failure rate, and that epoch saved nothing. Not timed |
+| A checkpoint of the program blocks requests from its start | Two short runs took a needless checkpoint before the final one, for 0.5 to 0.7 s |
+| The interval may be 50 times the cost instead of 36 | With less CPU time in holders it had fallen to about 5 s on 16 machines. There, four alternating pairs ran 125, 96, 105 and 95 steps/s, and 120, 119, 114 and 101 without checkpoints. Not timed afterwards |
+
+**R4,** with the limit of 20 s and 4 nodes on one disk. Later checkpoints took 3 to 8 s, stalled a step for 0.15 to 1 s, and came every 19 to 47 s. One run's positions
+give a cost of about 5%. One kill, 26 s after the last snapshot, lost 40 s. Of those, the spare took 8.7 s to fetch 1 GiB, with one request of 1 MiB at a time.
+The first snapshot stalled for 2.8 to 4.7 s, probably for new pages of the page cache.
+
+**R3,** `coastal --refine 3 --steps 4500` on 7 nodes and 2 spares of 8 cores, which takes 20.4 s without kills. Runs alternated:
+
+| | Wall time | Repeated work |
+| --- | --- | --- |
+| Before | 51.3, 50.8 | 19.6, 16.0 |
+| A quarter of the time between failures | 48.9; not finished after 70, with steady but slower progress | 8.3 |
+
+The guess was that a checkpoint there costs its CPU time, 0.05 s. The totals imply 0.25 s, so more checkpoints only traded one loss for the other. The log of the
+unfinished run was lost, and whether the machine had slowed is unknown.
+
+## Where the loss arises
+
+32 one-core machines with 8 MB of changing fields each were sampled at 1 kHz through six checkpoints. The figures are the mean ms in a second.
+
+| | Idle | Tasks | Rest of the issuing thread | Sending copies | Agent | Tunnel |
+| --- | --- | --- | --- | --- | --- | --- |
+| Between checkpoints | 469 | 318 | 52 | 1 | 1 | 74 |
+| The second that begins with one | 440 | 253 | 54 | 16 | 32 | 103 |
+
+A checkpoint takes 90 ms from the mean machine and 200 ms from the run. The snapshot takes 5 to 18 ms on the median machine. The guess was a stall on a lock, the disk
+or a retransmission, but the timelines show none: the three or four slowest machines are simply busy for the 0.4 s of the replication. A cheaper checkpoint
+therefore needs holders that are not on the critical path, or fewer bytes on the network. R1 and R2 together need a [local recovery](rollback-in-place.md).

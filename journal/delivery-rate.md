@@ -55,3 +55,6 @@ last partial block goes through the page cache, and a file system that refuses t
 | `O_DIRECT` | 31.9, 29.3 | 33.9, 37.3 |
 
 Rank 0's machine still has no idle time. Its tunnel takes 29%, and 20% are exits to the host that notify the virtual disk and network. Decompression takes 5%.
+
+A second set of 19 machines wrote the same bytes in 100 steps: 22.1, 20.7 and 20.6 s with eviction, and 23.0, 18.7 and 20.7 s with `O_DIRECT`. That is no clear gain. From
+launch to exit it is 94 MiB/s, where plain TCP brought the same machine 160. Locally, saving 1.5 GiB of copies took 2.34 and 2.33 s before, and 1.96 and 2.09 s after.

@@ -9,7 +9,7 @@ coordinator's events in four epochs of one run. An epoch of 3 s made the progres
 | --- | --- | --- |
 | The new epoch, the start and the restore | 0.08 to 0.10 | About half: the spare still loads its tiles |
 | A lower rate in the first second: new connections, recording, linking, and the repair of copies. Estimated from positions | About 0.3 | The survivors' part. The spare's recording still delays them |
-| Three checkpoints | About 0.2 | None |
+| Three checkpoints | 0.2 by their CPU time; longer runs imply more | None |
 | Repeated work: half an interval, and the 0.15 to 0.35 s until a checkpoint is acknowledged | About 0.6 | None |
 
 So it gains at most 0.3 s for each failure here. On 800 machines the new epoch and the start take 0.8 s of 9, and on 32 the first second has 75% of the usual rate

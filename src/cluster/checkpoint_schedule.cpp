@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int interval_per_cost = 36;  ///< The estimated cost is then under 3%.
+constexpr int interval_per_cost = 50;  ///< The estimated cost is then 2%.
 /// With this interval a failure costs under 10 s. That is worth a cost of up to 5%.
 constexpr Duration preferred_max_interval = 6400ms;
 constexpr int min_interval_per_cost = 20;
@@ -22,9 +22,9 @@ constexpr double max_cost_per_cpu_time = 5;
 constexpr double prior_cpu_seconds = 0.25;
 constexpr double sample_decay = 7.0 / 8;
 /// No estimate defers a checkpoint for longer, until the loss of one has been measured.
-constexpr Duration max_unmeasured_interval = 20s;
+constexpr Duration max_unmeasured_interval = 15s;
 /// Young's interval assumes a cost far below the time between failures. Otherwise it may let no checkpoint complete.
-constexpr int min_checkpoints_per_failure = 4;
+constexpr int min_checkpoints_per_failure = 3;
 /// Agreeing on a checkpoint and committing it cost this much for each node, even before the set-up has made any field.
 constexpr Duration min_cost_per_node = 200us;
 constexpr Duration min_interval = 950ms;  ///< Unless failures are frequent. Rank 0 reports every 250 ms.

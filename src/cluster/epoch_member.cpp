@@ -82,9 +82,9 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   durable.printed_line_count = printed_line_count_;
   durable.task_position = 0;
   state_ = start_.state;
-  if (const auto& recoveries = state_.history.recoveries; rank && state_.epoch != state_.history.first_epoch &&
-                                                          !recoveries.empty() &&
-                                                          recoveries.back().epoch == state_.epoch) {
+  // A spare counts the failures too, since it may become the coordinator.
+  if (const auto& recoveries = state_.history.recoveries;
+      state_.epoch != state_.history.first_epoch && !recoveries.empty() && recoveries.back().epoch == state_.epoch) {
     if (node.failure_time) node.failure_interval = node.get_time() - *node.failure_time;
     node.failure_time = node.get_time();
   }

@@ -74,16 +74,16 @@ TEST(CheckpointSchedule, ExpectsMoreFailuresOfMoreNodes) {
 
 TEST(CheckpointSchedule, LeavesTheSetUpOfManyNodesAlone) {
   CheckpointSchedule schedule(0s, std::nullopt, 800);
-  EXPECT_FALSE(schedule.take_request(5700ms, 2ms));
-  EXPECT_TRUE(schedule.take_request(5800ms, 2ms));
+  EXPECT_FALSE(schedule.take_request(5800ms, 2ms));
+  EXPECT_TRUE(schedule.take_request(5900ms, 2ms));
 }
 
 TEST(CheckpointSchedule, FollowsAStepInTheCost) {
   CheckpointSchedule schedule(0s);
-  Duration time = 2s;
+  Duration time = 3s;
   ASSERT_TRUE(schedule.take_request(time, 10ms));
   for (const auto& [cpu_time, expected_interval] :
-       {std::pair{10ms, 1800ms}, {40ms, 6400ms}, {100ms, 10000ms}, {10ms, 1800ms}}) {
+       {std::pair{10ms, 2500ms}, {40ms, 6400ms}, {100ms, 10000ms}, {10ms, 2500ms}}) {
     schedule.handle_snapshot_end(time);
     schedule.handle_commit_request(time + 500ms);
     schedule.handle_acknowledgement();
@@ -95,8 +95,8 @@ TEST(CheckpointSchedule, FollowsAStepInTheCost) {
 
 TEST(CheckpointSchedule, CompletesCheckpointsBetweenFailuresWhateverTheirCost) {
   CheckpointSchedule schedule(0s, 3s);
-  EXPECT_FALSE(schedule.take_request(700ms, 500ms));
-  EXPECT_TRUE(schedule.take_request(800ms, 500ms));
+  EXPECT_FALSE(schedule.take_request(900ms, 500ms));
+  EXPECT_TRUE(schedule.take_request(1s, 500ms));
 }
 
 TEST(CheckpointSchedule, CountsTheProgramsOwnCheckpointFromItsStart) {
@@ -134,7 +134,7 @@ std::vector<Duration> list_request_times(Duration cpu_time, Duration lost_time, 
 }
 
 TEST(CheckpointSchedule, ProtectsLargeStateBeforeItsCostIsMeasured) {
-  EXPECT_THAT(list_request_times(3s, 1s, 2), testing::ElementsAre(20s, 44s));
+  EXPECT_THAT(list_request_times(3s, 1s, 2), testing::ElementsAre(15s, 39s));
 }
 
 TEST(CheckpointSchedule, FollowsTheMeasuredLossWithinTheBoundsOfTheCpuTime) {
