@@ -56,7 +56,7 @@ three clusters answered these questions: where does a one-core machine lose a ch
 | --- | --- |
 | The loss of progress is measured, and may lower the cost from 5 times the CPU time to 1 | Rejected above for its noise. Large state loses seconds, so a prior with the weight of 0.25 s of CPU time serves both. The run's first checkpoint is no sample |
 | No unmeasured estimate defers a checkpoint beyond 15 s | Measured with 20 s on three 8-core machines: first acknowledgements at 32.7, 46.7 and 49.6 s, hence 15. The large `ocean` runs now contain a checkpoint |
-| The interval is at most a third of the time between failures, and is checked at each event instead of each tick | It guarantees progress. A quarter gained nothing: see below. A third was not timed |
+| The interval is at most a third of the time between failures, and is checked at each event instead of each tick | On the overloaded machine, each of 18 epochs after the second failure then saved a checkpoint. A quarter gained no time: see below. A third was not timed |
 | Spares count failures too | After each loss of the coordinator, its successor knew no failure rate, and that epoch saved nothing. Not timed |
 | A checkpoint of the program blocks requests from its start | Two short runs took a needless checkpoint before the final one, for 0.5 to 0.7 s |
 | The interval may be 50 times the cost instead of 36 | With less CPU time in holders it had fallen to about 5 s on 16 machines. There, four alternating pairs ran 125, 96, 105 and 95 steps/s, and 120, 119, 114 and 101 without checkpoints. Not timed afterwards |
