@@ -33,6 +33,10 @@ add_subdirectory(ocean)
 add_executable(reprise-triad triad.cpp)
 target_link_libraries(reprise-triad PRIVATE bench_common)
 
+add_executable(reprise-step-model step_model/machines.cpp step_model/main.cpp step_model/simulation.cpp)
+target_include_directories(reprise-step-model PRIVATE .)
+target_link_libraries(reprise-step-model PRIVATE reprise_internal CLI11::CLI11)
+
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)
   add_subdirectory(peers)
