@@ -29,10 +29,6 @@ constexpr int max_set_up_window_count = 8;
 constexpr double large_plan_gain = 0.15;
 constexpr double large_plan_tile_share = 0.04;
 constexpr double utilization_weight = 0.1;
-/// A tile's neighbours can run about this many of their tasks before they need its next result.
-constexpr double slack_task_count = 4;
-/// A thread that yields its core while it waits has longer delays than one that computes.
-constexpr double max_contention_slowness = 4;
 /// A window keeps the tiles of this many tile counts. Each point count of launches without accesses is a tile count.
 constexpr std::size_t max_tile_count_kinds = 16;
 
@@ -232,59 +228,6 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
                                 model_.has_stream_changed()})) {
     return {};
   }
-  return list_moves(current, planned);
-}
-
-void Balancer::set_contention(std::uint32_t node, const Contention& contention) {
-  if (contention == Contention{}) {
-    contentions_.erase(node);
-  } else {
-    contentions_[node] = contention;
-  }
-  // The first windows measure the speeds with any contention that precedes them.
-  if (window_count_ < 2) return;
-  model_.reset_slowness(node,
-                        std::min(1 + static_cast<double>(contention.delay_percent) / 100, max_contention_slowness));
-  has_new_contention_ = true;
-}
-
-// A node that stalls limits the rate however few tiles it has. It is excluded if the nodes without stalls would be
-// faster by themselves.
-bool Balancer::choose_excluded_nodes() {
-  const CostModel& cost_model = model_.get_cost_model();
-  double capacity = 0;
-  for (std::uint32_t node = 0; node < cost_model.nodes.size(); ++node) {
-    if (!contentions_.contains(node)) capacity += cost_model.nodes[node].worker_count / cost_model.nodes[node].slowness;
-  }
-  double work = 0;
-  for (const PhaseTimes& times : cost_model.work) work += sum_phases(times);
-  const double stall_rate = model_.get_tile_task_rate() / slack_task_count;
-  bool has_changed = false;
-  for (std::uint32_t node = 0; node < cost_model.nodes.size(); ++node) {
-    const bool was_excluded = cost_model.nodes[node].is_excluded;
-    const auto entry = contentions_.find(node);
-    const double hysteresis = was_excluded ? 2 : 1;
-    const bool is_excluded = entry != contentions_.end() &&
-                             hysteresis * to_seconds(entry->second.stall_duration) * stall_rate * capacity > work;
-    if (is_excluded == was_excluded) continue;
-    model_.set_excluded(node, is_excluded);
-    has_changed = true;
-  }
-  return has_changed;
-}
-
-std::vector<TileMove> Balancer::plan_for_contention(const TileMap& tile_map) {
-  if (window_count_ < 2) return {};
-  const bool has_new_exclusions = choose_excluded_nodes();
-  if (!std::exchange(has_new_contention_, false) && !has_new_exclusions) return {};
-  const Assignment current(model_.get_cost_model(), model_.list_homes(tile_map));
-  Assignment planned = current;
-  diffuse_load(planned, get_wait_share(utilization_.get_value()));
-  trigger_.start_migration(get_migration_size(current, planned));
-  return list_moves(current, planned);
-}
-
-std::vector<TileMove> Balancer::list_moves(const Assignment& current, const Assignment& planned) const {
   std::vector<TileMove> moves;
   for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
     const TileId tile = model_.get_tile(vertex);

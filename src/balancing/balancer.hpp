@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
 #include <set>
 
-#include "balancing/contention_detector.hpp"
 #include "balancing/load_model.hpp"
 #include "balancing/migration_trigger.hpp"
 
@@ -20,10 +18,6 @@ class Balancer {
   /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
   /// `field_bytes` in total.
   std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes);
-  void set_contention(std::uint32_t node, const Contention& contention);
-  /// Returns the moves that relieve the nodes whose contention has begun, and refill those on which it has ended. Call
-  /// it after each window and after set_contention, while no migration is in progress.
-  std::vector<TileMove> plan_for_contention(const TileMap& tile_map);
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 
@@ -37,9 +31,6 @@ class Balancer {
   bool has_set_up_ended(const LoadWindow& window);
   [[nodiscard]] double get_noise_seconds(double wait_share) const;
   Assignment plan_assignment(const Assignment& current, double wait_share, bool is_initial_map);
-  /// Returns whether a node has been excluded or readmitted.
-  bool choose_excluded_nodes();
-  [[nodiscard]] std::vector<TileMove> list_moves(const Assignment& current, const Assignment& planned) const;
 
   BalancingMethod method_;
   LoadModel model_;
@@ -54,8 +45,6 @@ class Balancer {
   FilteredValue utilization_;
   double phase_utilization_ = 0;
   MigrationTrigger trigger_;
-  bool has_new_contention_ = false;                  ///< Since the last plan_for_contention.
-  std::map<std::uint32_t, Contention> contentions_;  ///< Of the nodes that share their core.
 };
 
 }  // namespace reprise

@@ -29,7 +29,6 @@ struct CostModel {
     double slowness = 1;  ///< The factor by which tasks and messages take longer than on a typical node.
     double worker_count = 1;
     double fixed_seconds = 0;  ///< Issuing, collectives and other costs that stay when tiles move.
-    bool is_excluded = false;  ///< It must hold no vertex but the pinned one. Its load counts as 0.
   };
 
   std::vector<PhaseTimes> work;  ///< By vertex.

@@ -3,7 +3,6 @@
 #include "balancing/diffusion.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <queue>
 
 namespace reprise {
@@ -17,8 +16,6 @@ constexpr double waiting_min_relief = 1;
 constexpr double waiting_communication_weight = 4;
 /// A pass that gains a smaller share is the last.
 constexpr double min_pass_gain = 0.003;
-/// Far below any measured load. It avoids a division by 0.
-constexpr double min_reference_load = 1e-15;
 
 class Diffusion {
  public:
@@ -29,32 +26,15 @@ class Diffusion {
                       static_cast<double>(std::max(model_.nodes.size(), model_.work.size()))),
         communication_penalty_(model_.penalty_exponent * waiting_communication_weight * wait_share) {}
 
-  /// Gives each vertex of an excluded node to the node that it delays least.
-  void empty_excluded_nodes() {
-    for (std::uint32_t node = 0; node < penalties_.size(); ++node) {
-      if (!model_.nodes[node].is_excluded) continue;
-      vertices_ = assignment_.get_vertices(node);
-      for (const std::uint32_t vertex : vertices_) {
-        if (vertex == model_.pinned_vertex) continue;
-        set_reference_load(std::max(assignment_.get_run_seconds(), sum_phases(model_.work[vertex])) +
-                           min_reference_load);
-        list_adjacent_nodes(vertex, destinations_);
-        complete_destinations();
-        moves_.clear();
-        for (const std::uint32_t destination : destinations_)
-          moves_.push_back({try_move(vertex, destination, false), vertex, destination});
-        assignment_.move_vertex(vertex, std::ranges::min(moves_, {}, &Move::cost).destination);
-      }
-    }
-  }
-
   /// Relieves the nodes whose load exceeds `reference_load`, the busiest first.
   void run_pass(double reference_load) {
-    set_reference_load(reference_load);
+    reference_load_ = reference_load;
     std::priority_queue<std::pair<double, std::uint32_t>> queue;
     for (std::uint32_t node = 0; node < penalties_.size(); ++node) {
+      penalties_[node] = assignment_.get_penalty(node, reference_load_);
       if (penalties_[node] > 1) queue.emplace(penalties_[node], node);
     }
+    find_least_loaded_nodes();
     while (!queue.empty()) {
       const std::uint32_t node = queue.top().second;
       queue.pop();
@@ -69,19 +49,11 @@ class Diffusion {
     std::uint32_t destination;
   };
 
-  void set_reference_load(double reference_load) {
-    reference_load_ = reference_load;
-    for (std::uint32_t node = 0; node < penalties_.size(); ++node)
-      penalties_[node] = assignment_.get_penalty(node, reference_load_);
-    find_least_loaded_nodes();
-  }
-
   void find_least_loaded_nodes() {
     least_loaded_nodes_.clear();
     for (std::size_t phase = 0; phase < assignment_.get_phase_count(); ++phase) {
-      std::pair<double, std::uint32_t> lowest{std::numeric_limits<double>::max(), 0};
+      std::pair<double, std::uint32_t> lowest{0, 0};
       for (std::uint32_t node = 0; node < penalties_.size(); ++node) {
-        if (model_.nodes[node].is_excluded) continue;
         lowest = std::min(
             lowest, {(assignment_.get_phase_load(node, phase) - reference_load_) / model_.nodes[node].slowness, node});
       }
@@ -98,14 +70,6 @@ class Diffusion {
     nodes.assign(1, assignment_.get_homes()[vertex]);
     for (const CostModel::Edge& edge : model_.get_edges(vertex))
       add_unique(nodes, assignment_.get_homes()[edge.vertex]);
-  }
-
-  /// Turns the result of list_adjacent_nodes in `destinations_` into the nodes to which the vertex may move.
-  void complete_destinations() {
-    const std::uint32_t home = destinations_.front();
-    destinations_.resize(std::min(destinations_.size(), max_destination_count));
-    for (const std::uint32_t destination : least_loaded_nodes_) add_unique(destinations_, destination);
-    std::erase_if(destinations_, [&](std::uint32_t node) { return node == home || model_.nodes[node].is_excluded; });
   }
 
   /// Returns the rise of the penalties plus the cost of the move. It is kept if `may_keep` and that is negative.
@@ -140,8 +104,9 @@ class Diffusion {
       list_adjacent_nodes(vertex, destinations_);
       // A vertex in the interior would become an island, whose cost is unknown while no messages have been measured.
       if (has_peers && destinations_.size() == 1 && model_.get_edges(vertex).size() > 1) continue;
-      complete_destinations();
-      for (const std::uint32_t destination : destinations_) {
+      destinations_.resize(std::min(destinations_.size(), max_destination_count));
+      for (const std::uint32_t destination : least_loaded_nodes_) add_unique(destinations_, destination);
+      for (const std::uint32_t destination : std::span(destinations_).subspan(1)) {
         if (const double cost = try_move(vertex, destination, false); cost < 0)
           moves_.push_back({cost, vertex, destination});
       }
@@ -173,7 +138,6 @@ class Diffusion {
 
 void diffuse_load(Assignment& assignment, double wait_share) {
   Diffusion diffusion(assignment, wait_share);
-  diffusion.empty_excluded_nodes();
   for (double seconds = assignment.get_run_seconds(); seconds > 0;) {
     diffusion.run_pass(seconds);
     const double previous_seconds = std::exchange(seconds, assignment.get_run_seconds());

@@ -142,7 +142,7 @@ void LoadModel::store_measurements(const LoadWindow& window) {
         const auto phase = std::ranges::find(phases, load->phase);
         const std::size_t index = phase == phases.end() ? 0 : phase - phases.begin();
         tile.latest.phase_task_rates[index] += load->task_count / position_count;
-        if (load->sample_count == 0 || nodes_[node.node].is_excluded) continue;
+        if (load->sample_count == 0) continue;
         if (phase != phases.end()) tile.latest.phase_task_seconds[index] = load->seconds / load->task_count;
         timed.task_count += load->task_count;
         timed.sample_count += load->sample_count;
@@ -376,30 +376,6 @@ double LoadModel::get_worker_task_rate() const {
   return total / static_cast<double>(nodes_.size());
 }
 
-double LoadModel::get_tile_task_rate() const {
-  double total = 0;
-  double total_work = 0;
-  for (const Tile& tile : tiles_) {
-    total += tile.get_work() * tile.task_rate;
-    total_work += tile.get_work();
-  }
-  return total_work > 0 ? total / total_work : 0;
-}
-
-void LoadModel::reset_slowness(std::uint32_t node, double slowness) {
-  Node& state = nodes_[node];
-  state.slowness.reset(slowness);
-  state.fixed_share.reset(0);
-  state.latest_slowness = state.peak_slowness = slowness;
-  state.mean_penalty = std::pow(slowness, min_penalty_exponent);
-  cost_model_.nodes[node].slowness = std::pow(slowness, risk_aversion);
-  cost_model_.nodes[node].fixed_seconds = 0;
-}
-
-void LoadModel::set_excluded(std::uint32_t node, bool is_excluded) {
-  nodes_[node].is_excluded = cost_model_.nodes[node].is_excluded = is_excluded;
-}
-
 std::vector<std::uint32_t> LoadModel::list_homes(const TileMap& tile_map) const {
   std::vector<std::uint32_t> homes(tiles_.size());
   std::ranges::transform(tiles_, homes.begin(), [&](const Tile& tile) {
@@ -417,7 +393,7 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
   for (const std::uint32_t home : homes) ++tile_counts[home];
   for (Node& node : nodes_)
     cost_model_.nodes.push_back({estimate_slowness(node, tile_counts[node.totals.node], wait_share),
-                                 static_cast<double>(node.totals.worker_count), 0, node.is_excluded});
+                                 static_cast<double>(node.totals.worker_count)});
   // The only tile of a partition stays on node 0, where programs run the tasks that need the coordinator's files.
   if (const auto entry = vertices_.find(get_tile_id(0, 1)); entry != vertices_.end())
     cost_model_.pinned_vertex = entry->second;

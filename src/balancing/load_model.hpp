@@ -48,14 +48,6 @@ class LoadModel {
   /// Call it once for each window, with the homes during that window. The higher `wait_share` is, the less the
   /// capacity of a node is worth, and the more it counts that the node has been slow at times.
   const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share);
-  /// The result of the last update_cost_model, with the changes below.
-  [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
-  /// Replaces what the windows have shown about the speed of `node`.
-  void reset_slowness(std::uint32_t node, double slowness);
-  /// The task durations of an excluded node are ignored.
-  void set_excluded(std::uint32_t node, bool is_excluded);
-  /// The tasks of a tile for each stream position, as the mean over the tiles' work.
-  [[nodiscard]] double get_tile_task_rate() const;
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.
@@ -109,7 +101,6 @@ class LoadModel {
     std::size_t peak_tile_count = 0;  ///< Its tiles when `peak_slowness` was measured.
     double mean_penalty = 1;          ///< A long average of a high power of `latest_slowness`.
     double task_rate = 0;
-    bool is_excluded = false;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
 
     /// 1 if its tiles agree about its speed, and towards 0 if their durations are mostly noise.

@@ -47,13 +47,9 @@ bool MigrationTrigger::should_migrate(const Plan& plan) {
                                   ? std::max(unit_migration_seconds_, plan.tile_bytes / max_bytes_per_second)
                                   : initial_unit_seconds + plan.tile_bytes / initial_bytes_per_second;
   if (lost_seconds_ < plan.migration_size * unit_seconds || !is_certain) return false;
-  start_migration(plan.migration_size);
-  return true;
-}
-
-void MigrationTrigger::start_migration(double migration_size) {
   lost_seconds_ = worthwhile_seconds_ = total_excess_gain_ = 0;
-  last_migration_size_ = migration_size;
+  last_migration_size_ = plan.migration_size;
+  return true;
 }
 
 void MigrationTrigger::record_migration(double seconds) {

@@ -19,8 +19,6 @@ class MigrationTrigger {
 
   /// Call it once for each window.
   bool should_migrate(const Plan& plan);
-  /// A migration of this Plan::migration_size starts. should_migrate calls it too.
-  void start_migration(double migration_size);
   /// The last migration has delayed the run by `seconds`.
   void record_migration(double seconds);
 

@@ -47,28 +47,6 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
     --missing_child_count_;
     make_progress();
   });
-  messenger.set_control_handler(Control::contention_report, [this](std::uint32_t, std::string_view payload) {
-    forward_contention_report(parse_payload<ContentionReport>(payload));
-  });
-  // Delays are normal for a node that has no core of its own, and other workers take over the tasks of a delayed one.
-  if (stream.context.options.may_spin && stream.context.options.worker_count == 1)
-    contention_detector_.emplace(*stream.context.clock);
-}
-
-void LoadMonitor::on_tick(Duration now) {
-  make_progress();
-  if (!contention_detector_) return;
-  if (const std::optional<Contention> contention = contention_detector_->detect_change(now))
-    forward_contention_report({stream_.layout.node_index, *contention});
-}
-
-void LoadMonitor::forward_contention_report(const ContentionReport& report) {
-  if (is_closed_) return;
-  if (const std::optional<std::uint32_t> parent = engine_.get_control_tree().parent) {
-    engine_.get_messenger().send_control(*parent, Control::contention_report, view_bytes(report));
-  } else {
-    contention_reports_.push_back(report);
-  }
 }
 
 void LoadMonitor::record_wait(std::uint64_t future_position) {

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "balancing/contention_detector.hpp"
 #include "engine/engine.hpp"
 #include "execution/task_sampler.hpp"
 
@@ -18,11 +17,6 @@ class LoadMonitor {
     std::uint64_t begin_position = 0;
     std::uint64_t end_position = 0;
     std::uint64_t should_record_traffic = 0;  ///< Until the next request.
-  };
-
-  struct ContentionReport {
-    std::uint64_t node = 0;
-    Contention contention;
   };
 
   LoadMonitor(Stream& stream, Engine& engine);
@@ -41,11 +35,10 @@ class LoadMonitor {
 
   /// On node 0, once take_window has returned the previous window.
   void request_window(const Request& request);
-  void on_tick(Duration now);
+  /// Passes this subtree's loads on, once each of its nodes has issued the window.
+  void make_progress();
   /// On node 0: the requested window, if it is complete.
   std::optional<LoadWindow> take_window();
-  /// On node 0: those that have arrived since the last call. They do not wait for a window.
-  std::vector<ContentionReport> take_contention_reports() { return std::exchange(contention_reports_, {}); }
   /// No message is sent afterwards, since the other nodes are about to exit.
   void close() { is_closed_ = true; }
 
@@ -56,9 +49,6 @@ class LoadMonitor {
     std::uint32_t id = 0;
   };
 
-  /// Passes this subtree's loads on, once each of its nodes has issued the window.
-  void make_progress();
-  void forward_contention_report(const ContentionReport& report);
   NodeLoad measure_load(const Request& request);
   std::vector<TileLoad> take_tile_loads(const Request& request, std::size_t old_sample_count);
 
@@ -77,8 +67,6 @@ class LoadMonitor {
   std::optional<Request> request_;  ///< Until this node's load is in `reports_`.
   std::size_t missing_child_count_ = 0;
   std::string reports_;
-  std::optional<ContentionDetector> contention_detector_;
-  std::vector<ContentionReport> contention_reports_;
   bool is_closed_ = false;
 };
 

@@ -11,8 +11,6 @@ constexpr Duration max_window_duration = 3s;
 /// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
 /// size.
 constexpr int planning_factor = 20;
-/// A process that moves to another core causes two reports. The second would have to wait for the first's migration.
-constexpr Duration contention_report_delay = 30ms;
 /// The network stack and the write-back cost as much as the threads that deliver output files.
 constexpr double delivery_cost_factor = 2;
 
@@ -34,7 +32,6 @@ PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, M
 }
 
 void PlacementController::on_tick(Duration now) {
-  handle_contention(now);
   if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
   const Duration window_duration =
       std::clamp(planning_factor * planning_duration_, monitor_.get_min_window_duration(), max_window_duration);
@@ -72,31 +69,12 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   history_.add_window(to_seconds(now - start_time_), window);
   const std::vector<TileMove> moves =
       balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));
-  // A plan for contention that is due would have to wait for this migration.
-  if (!contention_plan_time_) {
-    propose_moves(moves);
-    contention_plan_time_ = now;
+  if (!moves.empty()) {
+    TileMap target = stream_.tile_map;
+    target.apply_moves(moves);
+    migrator_.propose_tile_map(target);
   }
   planning_duration_ += (stream_.context.clock->get_time() - now - planning_duration_) / 8;
-}
-
-void PlacementController::handle_contention(Duration now) {
-  for (const LoadMonitor::ContentionReport& report : monitor_.take_contention_reports()) {
-    const FloatExceptionMask mask;
-    balancer_.set_contention(static_cast<std::uint32_t>(report.node), report.contention);
-    contention_plan_time_ = contention_plan_time_.value_or(now + contention_report_delay);
-  }
-  if (!contention_plan_time_ || now < *contention_plan_time_ || !migrator_.can_propose()) return;
-  const FloatExceptionMask mask;
-  contention_plan_time_.reset();
-  propose_moves(balancer_.plan_for_contention(stream_.tile_map));
-}
-
-void PlacementController::propose_moves(const std::vector<TileMove>& moves) {
-  if (moves.empty()) return;
-  TileMap target = stream_.tile_map;
-  target.apply_moves(moves);
-  migrator_.propose_tile_map(target);
 }
 
 void PlacementController::record_migration(const MigrationRecord& record) {

@@ -21,8 +21,6 @@ class PlacementController {
   void begin_window(Duration now);
   void end_window(Duration now);
   void handle_window(LoadWindow& window, Duration now);
-  void handle_contention(Duration now);
-  void propose_moves(const std::vector<TileMove>& moves);
   void record_migration(const MigrationRecord& record);
 
   Stream& stream_;
@@ -33,8 +31,6 @@ class PlacementController {
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);
   Duration planning_duration_{};  ///< A moving average.
-
-  std::optional<Duration> contention_plan_time_;  ///< When Balancer::plan_for_contention is due.
 
   Duration window_start_time_{};
   std::uint64_t window_position_ = 0;

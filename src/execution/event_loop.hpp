@@ -32,9 +32,9 @@ class EventLoop final : public ExecutionState {
   /// Blocks until `operation_count` more operations may be issued.
   void wait_for_window(std::size_t operation_count) {
     const auto has_room = [&](std::uint64_t extra_count) {
-      const std::uint64_t part_count = scheduler_.get_issued_count() + joined_part_count_ - get_retired_part_count();
       return scheduler_.get_free_count() >= operation_count + extra_count &&
-             part_count + extra_count < issue_limit_.get_limit() && !has_too_many_rounds(part_count) &&
+             scheduler_.get_issued_count() + joined_part_count_ - get_retired_part_count() + extra_count <
+                 issue_limit_.get_limit() &&
              !has_too_many_unfinished_tasks(extra_count) && !has_too_many_long_tasks();
     };
     if (has_room(0)) return;
@@ -124,11 +124,6 @@ class EventLoop final : public ExecutionState {
     if (idle_time_ - progress_idle_time_ < duration || scheduler_.has_event() || scheduler_.is_drained()) return false;
     const Operation& oldest = scheduler_.get_operation(scheduler_.get_first_pending());
     return oldest.plan->is_transfer() || oldest.gate_count != 0;
-  }
-  /// A new tile map takes effect where issuing is, and in shared memory further rounds would hide no latency.
-  bool has_too_many_rounds(std::uint64_t part_count) {
-    return part_count >= issue_limit_.get_short_limit() && !messenger_.needs_socket_polls() && schedule_.has_slack() &&
-           !is_stalled_by_peer(min_stall_duration);
   }
   bool has_too_many_unfinished_tasks(std::uint64_t extra_count) {
     // The tasks of one large tile can run consecutively only if most of a step has been issued.

@@ -20,14 +20,10 @@ class IssueLimit {
         start_count_(retired_count) {}
 
   [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 32, std::min(limit_, full_limit_)); }
-  /// The 1/32 of a second alone, for a node that has issued enough message rounds.
-  [[nodiscard]] std::uint64_t get_short_limit() const {
-    return full_limit_ == no_limit ? limit_ : std::max(limit_ / 32, min_limit_);
-  }
   [[nodiscard]] std::uint64_t get_min_limit() const { return min_limit_; }
 
   /// Lifts the shorter bound. The tasks of one tile can run consecutively only if most of a step has been issued.
-  void allow_full_duration() { full_limit_ = no_limit; }
+  void allow_full_duration() { full_limit_ = ~std::uint64_t{0}; }
 
   /// `retired_count` is the number of operations that have finished so far.
   void update(Duration now, std::uint64_t retired_count) {
@@ -45,7 +41,6 @@ class IssueLimit {
 
  private:
   static constexpr Duration target_duration = std::chrono::seconds(1);
-  static constexpr std::uint64_t no_limit = ~std::uint64_t{0};
 
   std::uint64_t min_limit_;
   std::uint64_t full_limit_;

@@ -1,16 +1,25 @@
 #include "execution/spin_policy.hpp"
 
 #include <algorithm>
+#include <fstream>
 
 namespace reprise {
 namespace {
 
 constexpr Duration max_pause_duration = std::chrono::seconds(2);
 
+/// The total time for which the calling thread was runnable but had no core.
+Duration read_run_delay() {
+  Duration::rep run_time = 0;
+  Duration::rep run_delay = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_time >> run_delay;
+  return Duration(run_delay);
+}
+
 }  // namespace
 
 void SpinPolicy::take_sample(Duration now) {
-  const Duration run_delay = get_system_clock().get_thread_times().run_delay;
+  const Duration run_delay = read_run_delay();
   // A thread that sleeps loses less time, so only a sample with `should_spin_` set shows that the contention is over.
   const bool is_contended = should_spin_ && 3 * (run_delay - run_delay_) > now - sample_time_;
   if (should_spin_) {

@@ -74,7 +74,6 @@ enum class Control : std::uint8_t {
   stop_proposal,
   stop_candidate,
   stop_decision,
-  contention_report,
   count
 };
 

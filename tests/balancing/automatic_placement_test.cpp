@@ -3,7 +3,6 @@
 
 #include <array>
 #include <atomic>
-#include <mutex>
 #include <thread>
 
 #include "runtime/harness.hpp"
@@ -23,31 +22,6 @@ Word mix_tile(Read<Word> neighbor, ReadWrite<Word> cells, std::uint32_t tile, in
   last_nodes[tile] = current_node;
   return cells[0] = hash_value(cells[0] + tile, neighbor[0]);
 }
-
-/// Reports stalls of a second to node 0. Once that has lost its tiles, the next node stalls instead, up to the last.
-class StallingClock final : public Clock {
- public:
-  Duration get_time() override { return get_system_clock().get_time(); }
-  void sleep_for(Duration duration) override { get_system_clock().sleep_for(duration); }
-  ThreadTimes get_thread_times() override {
-    const std::scoped_lock lock(mutex_);
-    if (std::count(last_nodes.begin(), last_nodes.end(), stalled_node_) != 0) {
-      has_had_tiles_ = true;
-    } else if (stalled_node_ + 1 < node_count && std::exchange(has_had_tiles_, false)) {
-      ++stalled_node_;
-    }
-    ThreadTimes& times = times_[current_node];
-    (current_node == stalled_node_ ? times.run_delay : times.run_time) += std::chrono::seconds(1);
-    ++times.slice_count;
-    return times;
-  }
-
- private:
-  std::mutex mutex_;
-  std::uint32_t stalled_node_ = 0;
-  bool has_had_tiles_ = false;
-  std::array<ThreadTimes, node_count> times_;
-};
 
 class AutomaticPlacement : public ::testing::Test {
  protected:
@@ -105,16 +79,6 @@ TEST_F(AutomaticPlacement, UnloadsASlowNode) {
   node_slowness[1] = 6;
   run_steps([](std::uint32_t, int) { return 1; }, 150);
   EXPECT_LE(count_tiles(1, 0, tile_count), 3);
-}
-
-TEST_F(AutomaticPlacement, EmptiesEachNodeThatStallsAndRefillsItAfterwards) {
-  StallingClock clock;
-  config.options.may_spin = true;
-  config.configure_node = [&](NodeContext& context) { context.clock = &clock; };
-  run_steps([](std::uint32_t, int) { return 1; }, 100);
-  EXPECT_GT(count_tiles(0, 0, tile_count), 0);
-  EXPECT_GT(count_tiles(1, 0, tile_count), 0);
-  EXPECT_EQ(count_tiles(2, 0, tile_count), 0);
 }
 
 TEST_F(AutomaticPlacement, SpreadsTheBusyTilesOfEachPhase) {

@@ -8,8 +8,6 @@
 namespace reprise::testing {
 namespace {
 
-using namespace std::chrono_literals;
-
 TEST(Balancer, MovesNothingUnderAnEvenLoad) {
   for (const double noise : {0.0, 0.02, 0.15}) {
     SyntheticCluster cluster(16, 16);
@@ -53,39 +51,6 @@ TEST(Balancer, KeepsRelievingANodeThatIsSlowOnlyUnderLoad) {
     slow_window_count += cluster.slowness[2] > 1 ? 1 : 0;
   }
   EXPECT_LT(slow_window_count, 30);
-}
-
-TEST(Balancer, EmptiesANodeWithLongStallsAndRefillsItWithoutAWindow) {
-  SyntheticCluster cluster(16, 8);
-  cluster.run_windows(10);
-  cluster.report_stalls({{3, 8ms}});
-  EXPECT_EQ(cluster.count_tiles(3), 0);
-  EXPECT_EQ(cluster.moved_tile_count, 4);
-  cluster.run_windows(300);
-  EXPECT_EQ(cluster.count_tiles(3), 0);
-  cluster.report_stalls({{3, 0ms}, {0, 8ms}});
-  EXPECT_EQ(cluster.count_tiles(0), 0);
-  EXPECT_GE(cluster.count_tiles(3), 4);
-  cluster.report_stalls({{0, 0ms}});
-  cluster.run_windows(1);
-  EXPECT_GT(cluster.get_efficiency(), 0.95);
-}
-
-TEST(Balancer, EmptiesANodeWhoseStallsPrecedeTheFirstWindow) {
-  SyntheticCluster cluster(16, 8);
-  cluster.report_stalls({{3, 8ms}});
-  cluster.run_windows(3);
-  EXPECT_EQ(cluster.count_tiles(3), 0);
-}
-
-TEST(Balancer, OnlyRelievesNodesWhoseStallsCostLessThanTheirCapacity) {
-  SyntheticCluster cluster(4, 8);
-  cluster.run_windows(10);
-  cluster.report_stalls({{0, 100ms}, {1, 100ms}, {2, 100ms}, {3, 100ms}});
-  EXPECT_EQ(cluster.moved_tile_count, 0);
-  cluster.report_stalls({{0, 0ms}, {1, 0ms}, {2, 0ms}, {3, 4ms}});
-  EXPECT_GE(cluster.count_tiles(3), 3);
-  EXPECT_LE(cluster.count_tiles(3), 6);
 }
 
 TEST(Balancer, MovesNothingWithOneTileOnEachNode) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <map>
 #include <numeric>
 #include <random>
 #include <set>
@@ -36,16 +35,12 @@ class SyntheticCluster {
 
   void run_windows(int window_count) {
     for (int index = 0; index < window_count; ++index) {
-      apply_moves(balancer_.add_window(measure_window(), tile_map_, 0));
-      apply_moves(balancer_.plan_for_contention(tile_map_));
+      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, 0);
+      if (moves.empty()) continue;
+      tile_map_.apply_moves(moves);
+      balancer_.record_migration(step_seconds_);
+      moved_tile_count += moves.size();
     }
-  }
-
-  /// Reports the stall duration of each listed node, with no window. Stalls leave a third of the speed.
-  void report_stalls(const std::map<std::uint32_t, Duration>& durations) {
-    for (const auto& [node, duration] : durations)
-      balancer_.set_contention(node, {duration, duration == Duration::zero() ? 0 : 200});
-    apply_moves(balancer_.plan_for_contention(tile_map_));
   }
 
   /// The time of perfectly divided work over the time of a step in the last window, both without noise.
@@ -57,13 +52,6 @@ class SyntheticCluster {
 
  private:
   static constexpr float step_count = 10;
-
-  void apply_moves(const std::vector<TileMove>& moves) {
-    if (moves.empty()) return;
-    tile_map_.apply_moves(moves);
-    balancer_.record_migration(step_seconds_);
-    moved_tile_count += moves.size();
-  }
 
   void measure_tile(std::uint32_t cell, LoadWindow& window, std::vector<std::set<std::uint32_t>>& peers) const {
     const std::uint32_t node = homes_[tiles_[cell]];
