@@ -72,8 +72,8 @@ these mechanisms nor the repair of the windows. The step counts differ between t
 H8 is 0.58 before and 0.59 after on this machine, which ran the undisturbed job at two thirds of an earlier one's 91 steps/s. **It is missed.** The reports added nothing, and the
 even load's migrations have no control run, so all three mechanisms are reverted. The state that remains, with repaired windows alone, was not timed by itself.
 
-Detection works: the log names the slow nodes about as the busy loops move. A first version without a minimum stall of 3 ms also reported the run's own background work, 14 times
-in 33 s. The loss is in the migration. From the proposal to its end took 0.7 to 1.6 s after a change, of a period of 3 s, although the transfers took 0 to 25 ms. Late reports then
+Detection works: the log names the slow nodes about as the busy loops move. A first version without a minimum stall of 3 ms also reported the run's own background work, at least 16 times
+in 33 s. The loss is in the migration. From the proposal to its end mostly took 0.6 to 1.7 s after a change, of a period of 3 s, although the transfers took 0 to 25 ms. Late reports then
 waited for that migration, and needed a second.
 
 The wrong guess was that a limit on rounds would bound the lead. Node 0 mostly proposed at multiples of 20 steps, so it was still blocked at the wait for the step duration, 20 or more steps ahead
