@@ -37,6 +37,10 @@ add_executable(reprise-step-model step_model/machines.cpp step_model/main.cpp st
 target_include_directories(reprise-step-model PRIVATE .)
 target_link_libraries(reprise-step-model PRIVATE reprise_internal CLI11::CLI11)
 
+add_executable(socket-exchange socket_exchange.cpp)
+target_include_directories(socket-exchange PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(socket-exchange PRIVATE bench_common)
+
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)
   add_subdirectory(peers)

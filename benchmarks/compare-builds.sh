@@ -11,6 +11,7 @@ read -ra job <<<"${JOB:-coastal --refine 4 --tiles 328 --steps 3000}"
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
 port=7400
+exit_status=0
 
 # Arguments: the bin directory, then further options of `reprise node`.
 run_job() {
@@ -20,6 +21,10 @@ run_job() {
   summary=$("$1/reprise" node "${node_options[@]}" "${@:2}" --quiet --port "$port" --run-directory "$run_directory" \
     -- "$1/${job[0]}" "${job[@]:1}" | tail -n 1)
   [[ -z $summary ]] || echo "$*: $(((${EPOCHREALTIME/[.,]/} - start_time) / 1000)) ms $summary"
+  if [[ $summary =~ \"checksum\":\"([0-9a-f]+)\" && ${BASH_REMATCH[1]} != "${first_checksum:=${BASH_REMATCH[1]}}" ]]; then
+    echo "checksum ${BASH_REMATCH[1]} differs from the first run's $first_checksum" >&2
+    exit_status=1
+  fi
 }
 
 for _ in $(seq "${RUN_COUNT:-3}"); do
@@ -31,3 +36,4 @@ for bin_directory in "${bin_directories[@]}"; do
   run_job "$bin_directory" --profile
   [[ -z $summary ]] || "$bin_directory/reprise" explain --run-directory "$run_directory"
 done
+exit "$exit_status"

@@ -22,6 +22,7 @@ constexpr Duration busy_socket_poll_interval = 16us;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
 constexpr Duration tick_interval = 1ms;
+constexpr Duration round_trip_measurement_interval = 250ms;
 /// How long issuing may keep a node's only worker from running tasks.
 constexpr Duration max_issue_duration = 20ms;
 constexpr Duration max_sleep_duration = 100ms;
@@ -112,8 +113,13 @@ void EventLoop::poll_between_batches() {
 }
 
 void EventLoop::flush_complete_frames() {
-  const bool has_sent = messenger_.get_outbox().flush_if(
-      [this](const PendingFrame& frame) { return frame.deadline.is_immediate() || !schedule_.should_hold(frame); });
+  const bool has_sent = messenger_.get_outbox().flush_if([this](const PendingFrame& frame) {
+    const bool is_due = frame.deadline.is_immediate() ||
+                        (frame_interval_ && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
+                        !schedule_.should_hold(frame);
+    if (is_due && frame_interval_) flush_times_[frame.peer] = now_;
+    return is_due;
+  });
   // As a part of the next batch, the system calls would make it shrink to one operation, and so to one frame for each.
   if (has_sent && messenger_.needs_socket_polls()) now_ = clock_.get_time();
 }
@@ -181,6 +187,10 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
+  if (options_.worker_count > 1 && now_ >= next_round_trip_measurement_time_) {
+    next_round_trip_measurement_time_ = now_ + round_trip_measurement_interval;
+    frame_interval_ = messenger_.measure_high_round_trip_time();
+  }
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   const std::uint64_t first_pending = scheduler_.get_first_pending();

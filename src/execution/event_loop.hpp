@@ -161,7 +161,7 @@ class EventLoop final : public ExecutionState {
   /// Polls the sockets too if `full_poll_interval` has passed since that was last done.
   bool poll_without_blocking(Duration full_poll_interval);
   void poll_between_batches();
-  /// Sends the frames that no further send of their round will join.
+  /// Sends the frames that no further send of their round will join, and those that `frame_interval_` allows.
   void flush_complete_frames();
   void service_from_issue();
   void handle_tick(Duration idle_duration);
@@ -190,7 +190,12 @@ class EventLoop final : public ExecutionState {
 
   SpinPolicy spin_policy_{options_.may_spin};
   Duration next_poll_time_{};
-  Duration task_duration_{};  ///< A moving average.
+  /// A frame is held only if the previous one to its peer left less than this ago. Set if the node has several workers
+  /// and a high latency: the other cores then absorb the cost of more frames, and the peer starts sooner.
+  std::optional<Duration> frame_interval_;
+  Duration next_round_trip_measurement_time_{};
+  std::vector<Duration> flush_times_ = std::vector<Duration>(options_.layout.node_count);  ///< By peer.
+  Duration task_duration_{};                                                               ///< A moving average.
 
   std::uint64_t joined_part_count_ = 0;
   /// For each operation in the window, `joined_part_count_` before it was issued.

@@ -7,6 +7,8 @@ namespace {
 
 using Nodes = std::vector<std::uint32_t>;
 
+enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2, silent_flag = 4 };
+
 /// The nodes that get at least a quarter as many messages as the one that gets most.
 Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
   const std::uint64_t min_count = std::ranges::max(send_counts) / 4 + 1;
@@ -17,17 +19,27 @@ Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
   return peers;
 }
 
-/// Each entry has the frequent peers of a node, and then whether it spins. Returns the parents of the nodes, and then
-/// whether all spin.
-std::string choose_patterns(const std::string& entries) {
+/// Each entry has the frequent peers of a node, and then its flags. Returns the parents of the nodes, and then a byte
+/// of flags for each.
+std::string combine_reports(const std::string& entries) {
   std::vector<Nodes> peers;
-  std::uint32_t are_spinning = 1;
+  std::string flags;
   for (const ValueEntry& entry : parse_entries(entries)) {
     Nodes& report = peers.emplace_back(detail::decode_result<Nodes>(entry.value));
-    are_spinning &= report.at(report.size() - 1);
+    flags += static_cast<char>(report.at(report.size() - 1));
     report.pop_back();
   }
-  return std::string(view_elements(choose_parents(peers))) += view_bytes(are_spinning);
+  return std::string(view_elements(choose_parents(peers))) += flags;
+}
+
+MachineTraits parse_traits(std::string_view flags) {
+  MachineTraits traits{.are_all_spinning = true};
+  for (std::uint32_t node = 0; node < flags.size(); ++node) {
+    traits.are_all_spinning &= (flags[node] & spinning_flag) != 0;
+    traits.has_high_latency |= (flags[node] & high_latency_flag) != 0;
+    if ((flags[node] & silent_flag) != 0) traits.silent_nodes.push_back(node);
+  }
+  return traits;
 }
 
 }  // namespace
@@ -35,19 +47,22 @@ std::string choose_patterns(const std::string& entries) {
 void CollectiveTuner::tune_collectives(StreamMark mark) {
   next_call_count_ = collectives_.get_call_count() * growth_factor;
   Nodes report = list_frequent_peers(messenger_.take_transfer_counts());
-  report.push_back(may_spin_ ? 1 : 0);
+  const bool has_high_latency = messenger_.measure_high_round_trip_time().has_value();
+  report.push_back((may_spin_ ? spinning_flag : 0) | (has_high_latency ? high_latency_flag : 0) |
+                   (report.empty() ? silent_flag : 0));
   std::string entry;
   append_entry(entry, layout_.node_index, view_elements(report));
-  Nodes choice;
-  collectives_.start(
-      mark, {.purpose = Collectives::Purpose::tuning,
-             .contribute = [&entry] { return entry; },
-             .finish = choose_patterns,
-             .on_result = [&choice](const std::string& result) { choice = detail::decode_result<Nodes>(result); }});
+  std::string choice;
+  collectives_.start(mark, {.purpose = Collectives::Purpose::tuning,
+                            .contribute = [&entry] { return entry; },
+                            .finish = combine_reports,
+                            .on_result = [&choice](std::string result) { choice = std::move(result); }});
   execution_.block_until([&choice] { return !choice.empty(); });
   messenger_.flush();
-  collectives_.set_all_nodes_spinning(choice.at(layout_.node_count) != 0);
-  collectives_.set_tree(std::span(choice).first(layout_.node_count));
+  const std::size_t parent_bytes = layout_.node_count * sizeof(std::uint32_t);
+  const MachineTraits traits = parse_traits(std::string_view(choice).substr(parent_bytes));
+  collectives_.set_critical_pattern(choose_reduction_pattern(layout_, traits));
+  collectives_.set_tree(detail::decode_result<Nodes>(std::string_view(choice).substr(0, parent_bytes)));
 }
 
 }  // namespace reprise

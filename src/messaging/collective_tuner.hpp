@@ -20,7 +20,7 @@ class CollectiveTuner {
   /// The adaptation happens at this count of collectives, and again whenever the count has grown by this factor.
   static constexpr std::uint64_t growth_factor = 16;
 
-  /// Fits the tree to the nodes that have exchanged data since the last time, and finds whether all nodes spin.
+  /// Fits the tree to the nodes that have exchanged data since the last time, and chooses the ReductionPattern.
   void tune_collectives(StreamMark mark);
 
   NodeLayout layout_;

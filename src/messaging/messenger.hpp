@@ -79,6 +79,11 @@ class Messenger {
   std::vector<std::uint64_t> take_transfer_counts();
   /// The share of transfers among those and the messages of the AllReducer, since the last call.
   double take_transfer_share();
+  /// The transport's round trip time, if it is at least about ten times what a frame costs its sender.
+  std::optional<Duration> measure_high_round_trip_time() {
+    const Duration time = transport_.measure_round_trip_time();
+    return time >= std::chrono::microseconds(100) ? std::optional(time) : std::nullopt;
+  }
 
   BufferPool& get_buffer_pool() { return pool_; }
   Outbox& get_outbox() { return outbox_; }

@@ -131,6 +131,15 @@ class ClusterTransport final : public Transport {
     } while (now < deadline);
   }
 
+  Duration measure_round_trip_time() override {
+    Duration time{};
+    for (const Peer& peer : peers_) {
+      if (peer.state == Peer::State::connected && !peer.is_switched)
+        time = std::max(time, endpoint_.measure_round_trip_time(peer.connection));
+    }
+    return time;
+  }
+
   void wake() override {
     is_woken_ = true;
     endpoint_.wake();

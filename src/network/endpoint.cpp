@@ -135,6 +135,11 @@ class Endpoint::State {
     return connection != nullptr && connection->socket->is_unresponsive();
   }
 
+  Duration measure_round_trip_time(ConnectionId id) {
+    const Connection* connection = find_connection(id);
+    return connection != nullptr ? connection->socket->measure_round_trip_time() : Duration::zero();
+  }
+
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId id) const {
     const Connection* connection = find_connection(id);
     return connection == nullptr ? 0 : connection->get_queued_bytes();
@@ -391,6 +396,9 @@ void Endpoint::set_wake_source(Pollable& source, std::function<void()> clear_sou
   state_->set_wake_source(source, std::move(clear_source));
 }
 bool Endpoint::is_unresponsive(ConnectionId connection) { return state_->is_unresponsive(connection); }
+Duration Endpoint::measure_round_trip_time(ConnectionId connection) {
+  return state_->measure_round_trip_time(connection);
+}
 std::size_t Endpoint::get_queued_bytes(ConnectionId connection) const { return state_->get_queued_bytes(connection); }
 std::size_t Endpoint::get_queued_bytes() const { return state_->get_queued_bytes(); }
 void Endpoint::linger(Duration timeout) { state_->linger(timeout); }

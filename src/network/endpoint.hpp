@@ -71,6 +71,8 @@ class Endpoint {
   void set_wake_source(Pollable& source, std::function<void()> clear_source);
   /// See Socket::is_unresponsive.
   bool is_unresponsive(ConnectionId connection);
+  /// See Socket::measure_round_trip_time.
+  Duration measure_round_trip_time(ConnectionId connection);
   /// The size of the send queue of `connection`, for backpressure.
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   /// The total size of all send queues.

@@ -44,6 +44,8 @@ class Transport {
   virtual void commit(std::uint32_t /*destination*/, std::size_t /*size*/) {}
   /// The part of poll() that needs no system call and no clock. Returns false if a peer needs poll() to be heard.
   virtual bool poll_shared(const FrameHandler& /*handler*/) { return false; }
+  /// The largest Socket::measure_round_trip_time among the peers that use no shared memory, or zero.
+  virtual Duration measure_round_trip_time() { return {}; }
 
   /// Makes the current poll() return, or the next one if none is running.
   virtual void wake() = 0;

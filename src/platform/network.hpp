@@ -48,6 +48,8 @@ class Socket : public Pollable {
   /// The peer's machine has not answered a retransmission. A peer process that merely does not read is not
   /// unresponsive.
   virtual bool is_unresponsive() = 0;
+  /// The minimum of the recent round trip times between the two kernels, or zero if it is unknown.
+  virtual Duration measure_round_trip_time() { return {}; }
 };
 
 class Listener : public Pollable {

@@ -68,7 +68,7 @@ ResolvedAddress resolve_address(const Address& address) {
 
 /// The kernel's `struct tcp_info` of Linux 4.6, of which older versions of glibc declare only the first 104 bytes.
 struct TcpStatus {
-  static constexpr std::size_t segs_in_index = 35, data_segs_in_index = 38;
+  static constexpr std::size_t segs_in_index = 35, min_rtt_index = 37, data_segs_in_index = 38;
   std::array<std::uint32_t, 40> words;
 
   [[nodiscard]] tcp_info get_info() const {
@@ -113,9 +113,7 @@ class SystemSocket final : public Socket {
   }
 
   bool is_unresponsive() override {
-    TcpStatus status{};
-    socklen_t size = sizeof status;
-    check_system_call(::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &status, &size), "cannot get TCP_INFO");
+    const TcpStatus status = read_status();
     const auto info = status.get_info();
     // The peer's data says nothing about the other direction: a link may drop only large packets.
     const std::uint32_t answer_count = status.count_pure_acknowledgements();
@@ -128,7 +126,19 @@ class SystemSocket final : public Socket {
                                                                 info.tcpi_last_ack_recv > info.tcpi_last_data_sent));
   }
 
+  Duration measure_round_trip_time() override {
+    const std::uint32_t time = read_status().words[TcpStatus::min_rtt_index];
+    return std::chrono::microseconds(time == std::numeric_limits<std::uint32_t>::max() ? 0 : time);
+  }
+
  private:
+  [[nodiscard]] TcpStatus read_status() const {
+    TcpStatus status{};
+    socklen_t size = sizeof status;
+    check_system_call(::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &status, &size), "cannot get TCP_INFO");
+    return status;
+  }
+
   [[nodiscard]] IoResult convert_result(ssize_t count) const {
     if (count >= 0) return {static_cast<std::size_t>(count), {}};
     return errno == EAGAIN || errno == EINTR ? IoResult{} : create_failure(errno);

@@ -4,6 +4,7 @@
 #include <future>
 #include <numeric>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "messaging/all_reducer.hpp"
@@ -63,9 +64,15 @@ struct RandomReduction {
   double expected = 0;
 };
 
-/// Batches of reductions are open at once, and their inputs become ready in another order on each node.
+/// Batches of reductions are open at once, and their inputs become ready in another order on each node. The pattern
+/// changes while they are open.
 void check_random_reductions(Transport& transport, NodeLayout layout) {
   MessagingNode node(transport, layout);
+  std::vector<std::uint32_t> ternary_parents(layout.node_count);
+  for (std::uint32_t index = 1; index < layout.node_count; ++index) ternary_parents[index] = (index - 1) / 3;
+  const std::array patterns{create_exchange_pattern(layout, 2), create_exchange_pattern(layout, 3),
+                            choose_reduction_pattern(layout, {.has_high_latency = true, .silent_nodes = {5, 6, 7}}),
+                            create_tree_pattern(layout.node_index, ternary_parents)};
   std::mt19937 generator(layout.node_count);
   std::mt19937 local_generator(layout.node_index);
   std::uint64_t position = 0;
@@ -73,6 +80,7 @@ void check_random_reductions(Transport& transport, NodeLayout layout) {
     std::vector<RandomReduction> batch;
     while (batch.size() < batch_size) {
       ++position;
+      if (position % 7 == 0) node.reducer.set_pattern(patterns[position / 7 % patterns.size()]);
       batch.emplace_back(generator, layout.node_count)
           .start_reduction(node.reducer, {position, 7 * position}, static_cast<Reduction>(position % 3));
     }
@@ -93,6 +101,52 @@ TEST(ReductionPattern, FoldsEachValueOnceInProgramOrder) {
     threads.reserve(node_count);
     for (std::uint32_t node = 0; node < node_count; ++node)
       threads.emplace_back(check_random_reductions, std::ref(*transports[node]), NodeLayout{node, node_count});
+  }
+}
+
+/// The number of stages in which any node sends, and the largest number of messages that one node sends.
+std::pair<std::size_t, std::size_t> count_hops_and_messages(std::uint32_t node_count, const MachineTraits& traits) {
+  std::set<std::size_t> sending_stages;
+  std::size_t max_message_count = 0;
+  std::map<std::array<std::size_t, 3>, int> unmatched_counts;
+  for (std::uint32_t node = 0; node < node_count; ++node) {
+    const ReductionPattern pattern = choose_reduction_pattern({node, node_count}, traits);
+    EXPECT_LE(pattern.size(), AllReducer::max_stage_count);
+    std::size_t message_count = 0;
+    for (std::size_t stage = 0; stage < pattern.size(); ++stage) {
+      for (const std::uint32_t source : pattern[stage].sources) --unmatched_counts[{stage, source, node}];
+      for (const std::uint32_t destination : pattern[stage].destinations) {
+        ++unmatched_counts[{stage, node, destination}];
+        sending_stages.insert(stage);
+        ++message_count;
+      }
+    }
+    max_message_count = std::max(max_message_count, message_count);
+  }
+  for (const auto& [message, count] : unmatched_counts) EXPECT_EQ(count, 0) << node_count << " nodes";
+  return {sending_stages.size(), max_message_count};
+}
+
+TEST(ReductionPattern, HasFewerHopsOnANetworkOfHighLatency) {
+  using Counts = std::pair<std::size_t, std::size_t>;
+  const MachineTraits fast{.are_all_spinning = true}, slow{.are_all_spinning = true, .has_high_latency = true};
+  EXPECT_EQ(count_hops_and_messages(8, fast), Counts(3, 3));
+  EXPECT_EQ(count_hops_and_messages(8, slow), Counts(1, 7));
+  EXPECT_EQ(count_hops_and_messages(64, fast), Counts(6, 6));
+  EXPECT_EQ(count_hops_and_messages(64, slow), Counts(3, 14));
+  EXPECT_EQ(count_hops_and_messages(64, {}), Counts(3, 14));
+  EXPECT_EQ(count_hops_and_messages(800, slow), Counts(5, 18));
+  for (std::uint32_t node_count = 17; node_count < 70; ++node_count)
+    EXPECT_EQ(count_hops_and_messages(node_count, slow).first, 3U) << node_count << " nodes";
+}
+
+TEST(ReductionPattern, LetsNoSilentNodeForwardValues) {
+  for (const std::uint32_t node_count : {64, 800}) {
+    const MachineTraits traits{.silent_nodes = {1, 8, 9}};
+    for (const std::uint32_t node : traits.silent_nodes) {
+      for (const ReductionStage& stage : choose_reduction_pattern({node, node_count}, traits))
+        EXPECT_TRUE(stage.has_result ? stage.destinations.empty() : stage.sources.empty()) << "node " << node;
+    }
   }
 }
 
@@ -120,10 +174,18 @@ TEST(ReductionPattern, OfBlockingReductionsDetectsANodeThatWaitsInTheTree) {
 }
 
 void check_blocking_reductions(const std::function<void(NodeContext&)>& configure_node) {
-  for (const std::uint32_t node_count : {2, 3, 5, 8}) {
+  // Recursive doubling, one stage, and a tree. The delay is in microseconds.
+  for (const auto& [node_count, may_spin, delay] : {std::tuple(2, true, 200),
+                                                    {3, true, 90},
+                                                    {5, true, 90},
+                                                    {8, true, 90},
+                                                    {3, true, 200},
+                                                    {5, true, 200},
+                                                    {8, true, 200},
+                                                    {7, false, 90}}) {
     ClusterConfig config = create_config(node_count, node_count == 5 ? 2 : 1);
-    config.options.may_spin = true;
-    config.max_message_delay = std::chrono::microseconds(200);
+    config.options.may_spin = may_spin;
+    config.max_message_delay = std::chrono::microseconds(delay);
     config.configure_node = configure_node;
     check_against_sequential(config, [](Node& node) {
       const Ring ring(node, 7);

@@ -172,6 +172,34 @@ TEST(ProgressThread, MovesMessagesDuringALongTaskOfTheIssuingThread) {
   for (const NodeResult& node : result.nodes) EXPECT_EQ(node.error, "");
 }
 
+std::atomic<int> consumed_step = 0;
+void produce_value(Write<Word> tile) { tile[0] = 1; }
+void produce_after_consumer(Write<Word> tile, int step) {
+  EXPECT_TRUE(wait_until([step] { return consumed_step >= step; }, std::chrono::seconds(60))) << "step " << step;
+  tile[0] = 1;
+}
+void consume_value(Write<Word> /*output*/, Read<Word> /*input*/, int step) { consumed_step = step; }
+
+TEST(HeldFrame, LeavesAfterARoundTripOnANodeWithSeveralWorkers) {
+  consumed_step = 0;
+  ClusterConfig config = create_config(2, 2);
+  config.max_message_delay = std::chrono::microseconds(200);
+  config.options.is_placement_static = true;
+  config.options.stall_report_interval = std::chrono::hours(1);  // A probe would flush the frame.
+  const ClusterResult result = run_cluster(config, [](Node& node) {
+    const Ring ring(node, 4);
+    for (int step = 1; step <= 8 && !::testing::Test::HasFailure(); ++step) {
+      // Tiles 0 and 1 are on node 0, and their sends to node 1 share a round.
+      node.runtime.launch<produce_value>(ring.fields[0][ring.tiles[0]]);
+      node.runtime.launch<produce_after_consumer>(ring.fields[0][ring.tiles[1]], step);
+      node.runtime.launch<consume_value>(ring.fields[1][ring.tiles[2]], ring.fields[0][ring.tiles[0]], step);
+      node.runtime.launch<pass_value>(ring.fields[0][ring.tiles[1]], ring.fields[1][ring.tiles[3]]);
+      EXPECT_EQ(node.runtime.read(ring.fields[1][ring.tiles[3]])[0], 2U);
+    }
+  });
+  for (const NodeResult& node : result.nodes) EXPECT_EQ(node.error, "");
+}
+
 std::atomic<int> started_step = 0;
 int record_step(int step) { return started_step = step; }
 

@@ -96,6 +96,29 @@ TEST_P(TransportTest, LosesNoWakeupWhenHandlersReply) {
   });
 }
 
+TEST(TcpTransport, MeasuresTheRoundTripTimeOfConnectedPeers) {
+  TransportOptions options;
+  options.credentials = {"secret", "run", "transport", 1};
+  options.is_shared_memory_enabled = false;
+  std::array listeners{get_system_network().listen({"127.0.0.1", 0}), get_system_network().listen({"127.0.0.1", 0})};
+  for (const auto& listener : listeners) options.addresses.push_back({"127.0.0.1", listener->get_port()});
+  std::vector<std::shared_ptr<Transport>> transports;
+  for (auto& listener : listeners) {
+    options.credentials.node_index = transports.size();
+    transports.push_back(create_transport(get_system_platform(), std::move(listener), options));
+  }
+  EXPECT_EQ(transports[0]->measure_round_trip_time(), Duration::zero());
+  const Duration start_time = get_system_clock().get_time();
+  transports[0]->send(1, "frame");
+  for (bool has_arrived = false; !has_arrived;) {
+    for (const auto& transport : transports) transport->poll(1ms, [&](auto...) { has_arrived = true; });
+  }
+  for (const auto& transport : transports) {
+    EXPECT_GT(transport->measure_round_trip_time(), Duration::zero());
+    EXPECT_LT(transport->measure_round_trip_time(), get_system_clock().get_time() - start_time);
+  }
+}
+
 TEST_P(TransportTest, DeliversLargestFramesOfDestroyedSenderToSlowReceiver) {
   create_nodes(2);
   const std::string largest_frame(max_frame_bytes, 'x');

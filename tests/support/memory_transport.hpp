@@ -53,6 +53,8 @@ class MemoryTransport final : public Transport {
     for (const auto& [source, frame] : wait_for_frames(timeout)) handler(source, frame);
   }
 
+  Duration measure_round_trip_time() override { return Duration(delays_.max()); }
+
   void wake() override {
     Inbox& inbox = (*inboxes_)[node_index_];
     const std::scoped_lock lock(inbox.mutex);

@@ -25,6 +25,7 @@ class EpochCheckingTransport final : public Transport {
     });
   }
 
+  Duration measure_round_trip_time() override { return transport_->measure_round_trip_time(); }
   void wake() override { transport_->wake(); }
   [[nodiscard]] std::size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
 

@@ -92,6 +92,7 @@ class SimulatedNetwork::StreamSocket final : public Socket {
 
   std::size_t get_unacknowledged_bytes() override { return stream_->get_outstanding_bytes(); }
   bool is_unresponsive() override { return stream_->stalled_time > Duration::zero(); }
+  Duration measure_round_trip_time() override { return network_.max_latency_; }
 
  private:
   SimulatedNetwork& network_;
