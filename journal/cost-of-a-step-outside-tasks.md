@@ -79,7 +79,8 @@ The limit on the hold is kept. Its interval is the kernel's minimum round trip t
 whose other cores absorb the further frames, and only from 100 us on, so loopback and shared memory are unchanged.
 
 A third set had a quiet network, with a bare round of 1.15 ms. In 35 windows each, the limit alone gave 1.02 ± 0.03, with stealing by round
-1.12 ± 0.02, and with workers that do not spin 1.09 ± 0.02. So the limit pays together with that stealing, which gains little alone.
+1.12 ± 0.02, and with workers that do not spin 1.09 ± 0.02. So the limit pays together with that stealing, which gains little alone. Both are kept,
+under the same conditions; their final form was not timed together.
 Workers still spin: the gain probably comes from sharing the host's cores.
 
 | The small job on the third set; alternating, equal checksums | Steps/s | Median step, ms |

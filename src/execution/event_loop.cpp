@@ -190,6 +190,7 @@ void EventLoop::handle_tick(Duration idle_duration) {
   if (options_.worker_count > 1 && now_ >= next_round_trip_measurement_time_) {
     next_round_trip_measurement_time_ = now_ + round_trip_measurement_interval;
     frame_interval_ = messenger_.measure_high_round_trip_time();
+    scheduler_.set_stealing_by_round(frame_interval_.has_value());
   }
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());

@@ -354,7 +354,26 @@ Operation* Scheduler::take_operation_of(std::size_t worker_index) {
   return operation;
 }
 
+std::size_t Scheduler::find_earliest_worker(std::size_t worker_index) {
+  constexpr std::size_t max_compared_worker_count = 8;  // Each comparison takes a lock.
+  std::size_t earliest_index = worker_index;
+  std::optional<Round> earliest_round;
+  for (std::size_t offset = 0; offset < std::min(workers_.size(), max_compared_worker_count); ++offset) {
+    const std::size_t index = (worker_index + offset) % workers_.size();
+    Worker& worker = workers_[index];
+    if (worker.ready_count.load(std::memory_order_relaxed) == 0) continue;
+    const SpinGuard<true> guard(worker.is_locked);
+    if (worker.ready.empty() || (earliest_round && !is_earlier(worker.ready.front().round, *earliest_round))) continue;
+    earliest_round = worker.ready.front().round;
+    earliest_index = index;
+  }
+  return earliest_index;
+}
+
 Operation* Scheduler::find_operation(std::size_t worker_index) {
+  if (is_stealing_by_round_.load(std::memory_order_relaxed) && is_depth_first()) {
+    if (Operation* operation = take_operation_of(find_earliest_worker(worker_index))) return operation;
+  }
   // Workers sleep when the cores are contended, and one that is polling may then have been preempted.
   const bool trusts_polling = sleeping_worker_count_.load(std::memory_order_relaxed) == 0;
   for (std::size_t offset = 0; offset < workers_.size(); ++offset) {

@@ -119,6 +119,8 @@ class Scheduler {
     if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
+  /// Makes a worker prefer another's ready task to its own if that has an earlier round, so that halos leave sooner.
+  void set_stealing_by_round(bool is_enabled) { is_stealing_by_round_.store(is_enabled, std::memory_order_relaxed); }
   /// Whether the node has several large tiles, and runs the ready tasks of one of them at a time.
   [[nodiscard]] bool is_ordered_by_tile() const { return is_ordered_by_tile_; }
   /// Orders the ready tasks by their current rounds.
@@ -246,6 +248,8 @@ class Scheduler {
   std::size_t run_ready_transfers();
   void record_failure();
   Operation* take_operation_of(std::size_t worker_index);
+  /// Among `worker_index` and a few later workers, the first whose next ready task has the earliest round.
+  std::size_t find_earliest_worker(std::size_t worker_index);
   Operation* find_operation(std::size_t worker_index);
   [[nodiscard]] bool has_work() const;
   bool wake_worker(std::size_t worker_index);
@@ -269,6 +273,7 @@ class Scheduler {
   bool is_distributed_;
   bool may_spin_;
   std::atomic<bool> is_depth_first_ = false;
+  std::atomic<bool> is_stealing_by_round_ = false;
 
   bool is_instrumented_;
   Profiler* profiler_;
