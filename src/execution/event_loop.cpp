@@ -1,4 +1,7 @@
 #include "execution/event_loop.hpp"
+#include <sstream>
+#include <random>
+#include <numeric>
 
 namespace reprise {
 namespace {
@@ -26,6 +29,18 @@ constexpr Duration tick_interval = 1ms;
 constexpr Duration max_issue_duration = 20ms;
 constexpr Duration max_sleep_duration = 100ms;
 
+}
+std::atomic<int> x_prio, x_wspin;
+namespace {
+int x_results = 1, x_idle, x_gap, x_age, x_yield, x_poll, x_nospin, x_burst, x_first_flush;
+struct Variants {
+  std::vector<std::string> names;
+  std::vector<std::vector<double>> rates;
+  long window = -1; int index = 0; int count = 0; double t0 = 0; std::uint64_t p0 = 0;
+  Variants() { if (getenv("X_VARIANTS")) { std::stringstream s(getenv("X_VARIANTS")); for (std::string n; std::getline(s, n, '/');) names.push_back(n); } rates.resize(names.size()); }
+  int get(const std::string& key) { auto p = names[index].find(key + ":"); return p == std::string::npos ? 0 : atoi(names[index].c_str() + p + key.size() + 1); }
+} variants;
+Duration x_last[1024], x_first[1024];
 }  // namespace
 
 EventLoop::EventLoop(const ExecutionOptions& options, Clock& clock, Transport& transport, Messenger& messenger,
@@ -38,7 +53,15 @@ EventLoop::EventLoop(const ExecutionOptions& options, Clock& clock, Transport& t
       last_run_time_(now_),
       runner_(options, messenger, [this] { scheduler_.notify_issuer(); }),
       scheduler_(
-          options, runner_, messenger, [&transport] { transport.wake(); }, [this] { serve_network(); }) {}
+          options, runner_, messenger, [&transport] { transport.wake(); }, [this] { serve_network(); }) {
+  scheduler_.serve_quickly = [this] {
+    now_ = clock_.get_time();
+    scheduler_.run_transfers();
+    if (x_results) retire_operations();
+    flush_complete_frames();
+    poll_between_batches();
+  };
+}
 
 void EventLoop::call_when_retired(std::function<void()> callback, std::size_t bytes) {
   if (scheduler_.is_drained() && retentions_.empty()) {
@@ -108,12 +131,18 @@ bool EventLoop::poll_without_blocking(Duration full_poll_interval) {
 void EventLoop::poll_between_batches() {
   if (options_.layout.node_count == 1 || now_ < next_poll_time_) return;
   if (poll_without_blocking(busy_full_poll_interval) || messenger_.needs_socket_polls()) now_ = clock_.get_time();
-  if (messenger_.needs_socket_polls()) next_poll_time_ = now_ + busy_socket_poll_interval;
+  if (messenger_.needs_socket_polls()) next_poll_time_ = now_ + (x_poll ? x_poll * 1us : busy_socket_poll_interval);
 }
 
 void EventLoop::flush_complete_frames() {
+  if (x_first_flush) messenger_.flush_immediate_frames();
   const bool has_sent = messenger_.get_outbox().flush_if(
-      [this](const PendingFrame& frame) { return frame.deadline.is_immediate() || !schedule_.should_hold(frame); });
+      [this](const PendingFrame& frame) {
+        if (x_first[frame.peer] == Duration()) x_first[frame.peer] = now_;
+        const bool is_due = frame.deadline.is_immediate() || (x_gap && now_ - x_last[frame.peer] >= x_gap * 1us) || (x_age && now_ - x_first[frame.peer] >= x_age * 1us) || (x_idle && now_ - x_last[frame.peer] >= x_idle * 1us && !scheduler_.has_ready_task(frame.deadline.round + 100)) || (!(x_burst && scheduler_.has_ready_task(frame.deadline.round)) && !schedule_.should_hold(frame));
+        if (is_due) x_last[frame.peer] = now_, x_first[frame.peer] = {};
+        return is_due; });
+  if (has_sent && x_yield) std::this_thread::yield();
   // As a part of the next batch, the system calls would make it shrink to one operation, and so to one frame for each.
   if (has_sent && messenger_.needs_socket_polls()) now_ = clock_.get_time();
 }
@@ -147,7 +176,7 @@ void EventLoop::wait_for_event() {
   // Another worker wakes this thread only when it finishes the oldest operation.
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
   const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
-  if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
+  if (!x_nospin && idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
     if (idle_duration > yield_delay) std::this_thread::yield();
     return spin_for_event();
   }
@@ -181,6 +210,19 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
+  if (Variants& v = variants; !v.names.empty()) {
+    const double t = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+    static const double length = getenv("X_WINDOW") ? atof(getenv("X_WINDOW")) : 0.3;
+    const long window = t / length;
+    const std::uint64_t p = get_oldest_position();
+    if (window != v.window && p != no_position) {
+      if (v.t0 != 0 && ++v.count > 5 && options_.layout.node_index == 0) if (FILE* f = fopen(getenv("X_LOG"), "a")) { fprintf(f, "%s %f %lu\n", v.names[v.index].c_str(), t - v.t0, p - v.p0); fclose(f); }
+      std::vector<int> order(v.names.size()); std::iota(order.begin(), order.end(), 0); std::shuffle(order.begin(), order.end(), std::mt19937(window / order.size()));
+      v.window = window; v.index = order[window % order.size()]; v.t0 = 0;
+      x_prio = v.get("prio"); x_wspin = v.get("wspin"); x_idle = v.get("idle"); x_gap = v.get("gap"); x_age = v.get("age"); x_yield = v.get("yield"); x_poll = v.get("poll"); x_nospin = v.get("sleep"); x_burst = v.get("burst"); x_first_flush = v.get("first");
+      if (options_.worker_count > 1) scheduler_.may_serve = v.get("serve"), scheduler_.is_dedicated = v.get("dedicated");
+    } else if (v.t0 == 0 && t - window * length > 0.04 && p != no_position) v.t0 = t, v.p0 = p;
+  }
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   const std::uint64_t first_pending = scheduler_.get_first_pending();

@@ -18,19 +18,21 @@ void ProgressThread::watch_leases(const std::stop_token& stop) {
   std::uint64_t previous_state = unleased_state;
   while (!condition.wait_for(lock, stop, progress_check_interval, [&] { return stop.stop_requested(); })) {
     std::uint64_t state = state_.load();
-    if (std::exchange(previous_state, state) != state || state == unleased_state) continue;
+    if (std::exchange(previous_state, state) != state || state == unleased_state || state == serving_state) continue;
     if (!state_.compare_exchange_strong(state, serving_state)) continue;
+    is_blocking_ = true;
     while (!is_handover_requested_ && serve_()) {
     }
-    state_ = unleased_state;
-    state_.notify_one();
+    is_blocking_ = false;
+    state_ = state;
   }
 }
 
 void ProgressThread::wait_for_handover() {
   is_handover_requested_ = true;
-  wake_();
-  state_.wait(serving_state);
+  if (is_blocking_) wake_();
+  for (std::uint64_t state = state_; state == serving_state || !state_.compare_exchange_strong(state, unleased_state); state = state_)
+    std::this_thread::yield();
   is_handover_requested_ = false;
 }
 

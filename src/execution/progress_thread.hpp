@@ -36,6 +36,17 @@ class ProgressThread {
         wake_(std::move(wake)),
         thread_([this](const std::stop_token& stop) { watch_leases(stop); }) {}
 
+  /// Calls `serve` on the calling thread if a lease exists and no other thread serves. `serve` must not block.
+  template <class Serve>
+  bool try_serve(const Serve& serve) {
+    std::uint64_t state = state_.load(std::memory_order_relaxed);
+    if (state == unleased_state || state == serving_state || is_handover_requested_ || !state_.compare_exchange_strong(state, serving_state))
+      return false;
+    serve();
+    state_ = state;
+    return true;
+  }
+
  private:
   static constexpr std::uint64_t unleased_state = 0, serving_state = ~std::uint64_t{0};
 
@@ -47,6 +58,7 @@ class ProgressThread {
   std::uint64_t lease_count_ = 0;
   std::atomic<std::uint64_t> state_ = unleased_state;  ///< Or serving_state, or the number of the current lease.
   std::atomic<bool> is_handover_requested_ = false;
+  std::atomic<bool> is_blocking_ = false;
   std::jthread thread_;
 };
 

@@ -9,7 +9,10 @@
 namespace reprise {
 namespace {
 
-constexpr auto max_worker_spin_duration = std::chrono::microseconds(200);
+}
+extern std::atomic<int> x_prio, x_wspin;
+namespace {
+#define max_worker_spin_duration std::chrono::microseconds(x_wspin ? x_wspin.load() : 200)
 
 /// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
 constexpr int polls_before_stealing = 32;
@@ -318,6 +321,17 @@ Operation* Scheduler::take_operation_of(std::size_t worker_index) {
 }
 
 Operation* Scheduler::find_operation(std::size_t worker_index) {
+  if (x_prio && is_depth_first()) {
+    std::optional<std::pair<Round, std::size_t>> best;
+    for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
+      const std::size_t victim = (worker_index + offset) % workers_.size();
+      Worker& worker = workers_[victim];
+      if (worker.ready_count.load(std::memory_order_relaxed) == 0) continue;
+      const SpinGuard<true> guard(worker.is_locked);
+      if (!worker.ready.empty() && (!best || is_earlier(worker.ready.front().round, best->first))) best = {worker.ready.front().round, victim};
+    }
+    if (best) if (Operation* operation = take_operation_of(best->second)) return operation;
+  }
   for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
     const std::size_t victim = worker_index + offset - (worker_index + offset < workers_.size() ? 0 : workers_.size());
     if (Operation* operation = take_operation_of(victim)) return operation;
@@ -330,7 +344,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
     count += run_transfers();
-    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, false)
+    Operation* operation = count >= limit || is_dedicated ? take_ready<IsConcurrent>(worker, false)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
     if (operation == nullptr) return count;
@@ -383,7 +397,7 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
 
 bool Scheduler::has_event() const {
   const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
-  return can_retire || has_ready_transfers() || has_work() || is_stopping_.load();
+  return can_retire || has_ready_transfers() || (!is_dedicated && has_work()) || is_stopping_.load();
 }
 
 bool Scheduler::announce_sleep() {
@@ -401,7 +415,9 @@ void Scheduler::wait_for_work(Worker& worker, Duration spin_deadline) {
       pause_processor();
       if (worker.has_work()) return;
     }
+    if (may_serve && progress_thread_->try_serve(serve_quickly)) spin_deadline = get_system_clock().get_time() + max_worker_spin_duration;
     if (has_work()) return;
+    if (x_wspin) std::this_thread::yield();
     if (get_system_clock().get_time() >= spin_deadline) break;
   }
   sleeping_worker_count_.fetch_add(1);
@@ -422,6 +438,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
               should_steal || is_depth_first() ? find_operation(worker_index) : take_operation_of(worker_index)) {
         should_steal = operation->plan->worker != worker_index;
         run_operation<true>(*operation, worker);
+        if (may_serve) progress_thread_->try_serve(serve_quickly);
       } else {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;

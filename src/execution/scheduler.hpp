@@ -152,6 +152,10 @@ class Scheduler {
   void rethrow_failure() const;
   /// Joins the workers after their current operations. No operation runs afterwards.
   void stop();
+  std::function<void()> serve_quickly;
+  bool is_dedicated = false;
+  std::atomic<bool> may_serve = false;
+  bool has_idle_worker() const { for (auto& w : workers_) if (w.idle_time.load().count() < 0) return true; return false; }
 
  private:
   struct ReadyEntry {

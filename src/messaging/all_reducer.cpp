@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "stream/combination.hpp"
 
 namespace reprise {
@@ -9,19 +11,6 @@ namespace {
 
 /// Of the messages in a profile.
 constexpr std::uint64_t message_tag = make_tag(MessageKind::gather);
-
-struct Peers {
-  std::uint32_t destination;
-  std::uint32_t source;
-};
-
-/// With a node count that is a power of two, the nodes exchange in pairs, so TCP acknowledgements travel with data.
-Peers get_peers(NodeLayout layout, std::uint32_t stage) {
-  const auto [node, node_count] = layout;
-  const std::uint32_t offset = 1U << stage;
-  if ((node_count & (node_count - 1)) == 0) return {node ^ offset, node ^ offset};
-  return {(node + offset) % node_count, (node + node_count - offset) % node_count};
-}
 
 [[noreturn]] void throw_malformed_message(std::uint64_t position) {
   throw Error(fmt::format("the reduction at stream position {} received a malformed message", position));
@@ -31,6 +20,7 @@ Peers get_peers(NodeLayout layout, std::uint32_t stage) {
 
 AllReducer::AllReducer(NodeLayout layout, Messenger& messenger, ExecutionState& execution)
     : layout_(layout), messenger_(messenger), execution_(execution) {
+  set_pattern({});
   messenger_.set_control_handler(
       Control::reduction, [this](std::uint32_t source, std::string_view payload) { receive_message(source, payload); });
 }
@@ -45,7 +35,7 @@ AllReducer::State& AllReducer::open_state(std::size_t index, std::uint32_t sourc
     state->mark = mark;
     state->mark_source = source;
     state->stage = no_stage;
-    state->received_stage_mask = 0;
+    state->has_result = false;
   } else if (state->mark.digest != mark.digest) {
     throw_divergence(state->mark_source, source, std::min(state->mark.position, mark.position) - 1);
   }
@@ -57,6 +47,11 @@ void AllReducer::start_reduction(StreamMark mark, Reduction reduction, std::span
   const auto has_room = [this] { return started_count_ - first_open_ < max_open_count; };
   if (!has_room()) execution_.block_until(has_room);
   State& state = open_state(started_count_++ % states_.size(), layout_.node_index, mark);
+  state.pattern = pattern_;
+  if (!x_patterns.empty()) {
+    const std::size_t block = started_count_ / 18;
+    state.pattern = x_patterns[(block + block / x_patterns.size() / 2) % x_patterns.size()].second;
+  }
   state.reduction = reduction;
   state.environment = get_float_environment();
   state.value_count = 0;
@@ -91,20 +86,37 @@ void AllReducer::complete_input(State& state) {
   run_stages(state, 0);
 }
 
-void AllReducer::run_stages(State& state, std::uint16_t first_stage) {
+void AllReducer::send_stage(State& state, const ReductionStage& stage) {
   const std::size_t value_offset = sizeof(Header) + sizeof(Ordinal);
-  for (state.stage = first_stage; 1U << state.stage < layout_.node_count; ++state.stage) {
-    if (state.reduction != Reduction::sum && state.message.size() > value_offset + (*state.result)->type.size)
-      state.message.replace(value_offset, std::string::npos, fold_records(state));
-    detail::store_value(state.message.data(), Header{state.mark.position, state.mark.digest, state.index, state.stage});
-    const std::uint32_t destination = get_peers(layout_, state.stage).destination;
+  if (stage.has_result) {
+    if (!std::exchange(state.has_result, true))
+      state.message.replace(sizeof(Header), std::string::npos, fold_records(state));
+  } else if (state.reduction != Reduction::sum && state.message.size() > value_offset + (*state.result)->type.size) {
+    state.message.replace(value_offset, std::string::npos, fold_records(state));
+  }
+  detail::store_value(state.message.data(), Header{state.mark.position, state.mark.digest, state.index, state.stage});
+  for (const std::uint32_t destination : stage.destinations) {
     messenger_.record_message(EventKind::message_sent, destination, {state.mark.position - 1, message_tag},
                               state.message.size());
     messenger_.send_control(destination, Control::reduction, state.message);
-    // A cheap frame leaves before any bookkeeping. Another may still be joined by the sends of the last task.
-    if (!messenger_.needs_socket_polls()) messenger_.flush_immediate_frames();
-    if ((state.received_stage_mask >> state.stage & 1) == 0) return;
-    state.message += state.early_records[state.stage];
+  }
+  // A cheap frame leaves before any bookkeeping. Another may still be joined by the sends of the last task.
+  if (!messenger_.needs_socket_polls()) messenger_.flush_immediate_frames();
+}
+
+void AllReducer::run_stages(State& state, std::uint16_t first_stage) {
+  for (state.stage = first_stage; state.stage < state.pattern->size(); ++state.stage) {
+    const ReductionStage& stage = (*state.pattern)[state.stage];
+    if (!stage.destinations.empty()) send_stage(state, stage);
+    if (stage.has_result && !stage.sources.empty()) {
+      state.message.resize(sizeof(Header));
+      state.has_result = true;
+    }
+    Arrivals& arrivals = state.arrivals[state.stage];
+    if (!arrivals.early_records.empty()) state.message += arrivals.early_records;
+    arrivals.early_records.clear();
+    if (arrivals.sources.size() < stage.sources.size()) return;
+    arrivals.sources.clear();
   }
   finish_reduction(state);
 }
@@ -116,13 +128,12 @@ void AllReducer::receive_message(std::uint32_t source, std::string_view payload)
   messenger_.record_message(EventKind::message_arrived, source, {header.position - 1, message_tag}, payload.size());
   State& state = open_state(header.state_index, source, {header.position, header.digest});
   const std::string_view records = payload.substr(sizeof header);
-  if (header.stage == state.stage) {
-    state.message += records;
-    run_stages(state, state.stage + 1);
-  } else {
-    state.received_stage_mask |= 1U << header.stage;
-    state.early_records[header.stage] = records;
-  }
+  Arrivals& arrivals = state.arrivals[header.stage];
+  arrivals.sources.push_back(source);
+  (header.stage == state.stage ? state.message : arrivals.early_records) += records;
+  if (header.stage != state.stage || arrivals.sources.size() < (*state.pattern)[state.stage].sources.size()) return;
+  arrivals.sources.clear();
+  run_stages(state, state.stage + 1);
 }
 
 std::string AllReducer::fold_records(const State& state) {
@@ -134,7 +145,7 @@ std::string AllReducer::fold_records(const State& state) {
     const char* value = &state.message[offset + sizeof(Ordinal)];
     const auto ordinal = detail::load_value<Ordinal>(&state.message[offset]);
     if (ordinal >= state.value_count) throw_malformed_message(state.mark.position - 1);
-    // Unless the node count is a power of two, the last stage brings some records again.
+    // Unless the node count is a power of the radix, the last stage brings some records again.
     (is_ordered ? ordered_values_[ordinal] : ordered_values_.emplace_back()) = value;
   }
   if (ordered_values_.empty() || std::ranges::count(ordered_values_, nullptr) != 0)
@@ -144,7 +155,14 @@ std::string AllReducer::fold_records(const State& state) {
 }
 
 void AllReducer::finish_reduction(State& state) {
-  (*state.result)->value = fold_records(state);
+  if (state.has_result && state.message.size() != sizeof(Header) + (*state.result)->type.size)
+    throw_malformed_message(state.mark.position - 1);
+  if (layout_.node_index == 0) for (auto& [radix, pattern] : x_patterns) if (pattern == state.pattern) {
+    static auto last = std::chrono::steady_clock::now(); static FILE* f = fopen(getenv("X_LOG"), "a");
+    const auto now = std::chrono::steady_clock::now();
+    fprintf(f, "radix%d %f 1\n", radix, std::chrono::duration<double>(now - std::exchange(last, now)).count()); fflush(f);
+  }
+  (*state.result)->value = state.has_result ? state.message.substr(sizeof(Header)) : fold_records(state);
   const FutureReference result = *std::move(state.result);
   state.result.reset();
   free_states_.push_back(std::move(states_[state.index]));
@@ -155,8 +173,11 @@ void AllReducer::finish_reduction(State& state) {
 void AllReducer::add_expectations(std::map<std::uint32_t, std::uint64_t>& positions) const {
   for (const std::unique_ptr<State>& state : states_) {
     if (!state || state->stage == no_stage) continue;
-    std::uint64_t& position = positions.try_emplace(get_peers(layout_, state->stage).source, no_position).first->second;
-    position = std::min(position, state->mark.position - 1);
+    for (const std::uint32_t source : (*state->pattern)[state->stage].sources) {
+      if (std::ranges::count(state->arrivals[state->stage].sources, source) != 0) continue;
+      std::uint64_t& position = positions.try_emplace(source, no_position).first->second;
+      position = std::min(position, state->mark.position - 1);
+    }
   }
 }
 

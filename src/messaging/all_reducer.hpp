@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <bit>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,18 +10,19 @@
 #include "data/float_environment.hpp"
 #include "messaging/execution_state.hpp"
 #include "messaging/messenger.hpp"
+#include "messaging/reduction_pattern.hpp"
 #include "stream/future_state.hpp"
 
 namespace reprise {
 
-/// Reduces futures by recursive doubling: in each stage a node sends the values that it has to one peer, and receives
-/// as many. Then every node folds all values in program order. Every message carries its source's digest.
+/// Reduces futures in the stages of a ReductionPattern, with no frame held. A node that has all values folds them in
+/// program order. Every message carries its source's digest.
 ///
 /// All nodes number these reductions alike, and a message names its reduction by that number. So it needs no matching,
 /// also if it arrives before the reduction has started. States and their buffers are reused.
 class AllReducer {
  public:
-  static constexpr std::uint32_t max_node_count = 256;
+  static constexpr std::size_t max_stage_count = 8;
   static constexpr std::size_t max_total_bytes = std::size_t{64} << 10;  ///< Of the values that a node receives.
 
   AllReducer(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
@@ -31,6 +32,12 @@ class AllReducer {
   void start_reduction(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
                        FutureState& result);
 
+  /// For later reductions. All nodes must call it at the same position. An empty `pattern` disables the AllReducer on
+  /// more than one node.
+  void set_pattern(ReductionPattern pattern) { pattern_ = &patterns_.emplace_back(std::move(pattern)); }
+  [[nodiscard]] bool has_pattern() const { return layout_.node_count == 1 || !pattern_->empty(); }
+
+  std::vector<std::pair<int, const ReductionPattern*>> x_patterns;
   [[nodiscard]] bool is_idle() const { return first_open_ == started_count_; }
   /// The position of the oldest open reduction, or no_position.
   [[nodiscard]] std::uint64_t get_oldest_position() const {
@@ -41,7 +48,6 @@ class AllReducer {
 
  private:
   static constexpr std::size_t max_open_count = 256;
-  static constexpr std::size_t max_stage_count = std::bit_width(max_node_count - 1);
   static constexpr std::uint16_t no_stage = max_stage_count;
 
   /// The index of a value among those of its reduction. A *record* is an Ordinal followed by the value.
@@ -53,12 +59,17 @@ class AllReducer {
     std::uint16_t state_index;
     std::uint16_t stage;
   };
+  struct Arrivals {
+    std::vector<std::uint32_t> sources;
+    std::string early_records;  ///< Of messages that came before their stage.
+  };
   struct State {
     std::uint16_t index = 0;  ///< In `states_`.
     StreamMark mark;
     std::uint32_t mark_source = 0;  ///< The first node that was heard of, which may be this one.
 
     // Set when this node starts the reduction.
+    const ReductionPattern* pattern = nullptr;
     Reduction reduction = Reduction::sum;
     FloatEnvironment environment{};
     Ordinal value_count = 0;
@@ -66,10 +77,10 @@ class AllReducer {
     std::vector<std::pair<Ordinal, FutureReference>> inputs;
     std::size_t pending_input_count = 0;
 
-    std::uint16_t stage = no_stage;  ///< The one whose message this node has sent last.
+    std::uint16_t stage = no_stage;  ///< The one whose messages this node has sent last.
     std::string message;
-    std::uint32_t received_stage_mask = 0;
-    std::array<std::string, max_stage_count> early_records;  ///< By stage.
+    bool has_result = false;  ///< `message` holds the result instead of records.
+    std::array<Arrivals, max_stage_count> arrivals;  ///< By stage.
   };
 
   /// Creates the state if necessary. Throws Error if it has another mark than that of the node `source`.
@@ -78,12 +89,15 @@ class AllReducer {
   void complete_input(State& state);
   /// Sends the messages from `first_stage` on until one has not arrived, or else finishes the reduction.
   void run_stages(State& state, std::uint16_t first_stage);
+  void send_stage(State& state, const ReductionStage& stage);
   std::string fold_records(const State& state);
   void finish_reduction(State& state);
 
   NodeLayout layout_;
   Messenger& messenger_;
   ExecutionState& execution_;
+  std::list<ReductionPattern> patterns_;  ///< Open reductions may use earlier ones.
+  const ReductionPattern* pattern_ = nullptr;
   /// By the number of the reduction, modulo the size. Another node cannot finish a reduction that this one has not
   /// started, so it is at most max_open_count ahead.
   std::array<std::unique_ptr<State>, 2 * max_open_count> states_;

@@ -1,6 +1,7 @@
 #include "messaging/collective_tuner.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 namespace reprise {
 namespace {
@@ -46,7 +47,19 @@ void CollectiveTuner::tune_collectives(StreamMark mark) {
              .on_result = [&choice](const std::string& result) { choice = detail::decode_result<Nodes>(result); }});
   execution_.block_until([&choice] { return !choice.empty(); });
   messenger_.flush();
-  collectives_.set_all_nodes_spinning(choice.at(layout_.node_count) != 0);
+  if (getenv("X_RADICES")) {
+    auto& patterns = collectives_.x_reducer().x_patterns; patterns.clear();
+    const auto parents = std::span(choice).first(layout_.node_count);
+    std::stringstream s(getenv("X_RADICES"));
+    for (std::string n; std::getline(s, n, '/');) {
+      const int r = stoi(n);
+      // r < 0: groups of -r consecutive nodes. r == 0: the whole fitted tree.
+      Nodes groups(layout_.node_count); for (std::uint32_t i = 0; r < 0 && i < groups.size(); ++i) groups[i] = i % -r ? i - i % -r : 0;
+      patterns.emplace_back(r, new ReductionPattern(r < 0 ? create_tree_pattern(layout_.node_index, groups) : r <= 1 ? create_tree_pattern(layout_.node_index, parents, r) : create_exchange_pattern(layout_, r)));
+    }
+  }
+  const int radix = getenv("X_RADIX") ? atoi(getenv("X_RADIX")) : choice.at(layout_.node_count) != 0 ? 2 : 0;
+  collectives_.set_critical_pattern(radix == 0 ? ReductionPattern() : radix == 1 ? create_tree_pattern(layout_.node_index, std::span(choice).first(layout_.node_count)) : create_exchange_pattern(layout_, radix));
   collectives_.set_tree(std::span(choice).first(layout_.node_count));
 }
 

@@ -6,9 +6,6 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_open_count = 256;
-/// On more nodes, recursive doubling takes more hops than the tree, and many more frames. That pays only if no frame
-/// must wake its receiver.
-constexpr std::uint32_t max_sleeping_node_count = 4;
 /// A result is critical if its first consumer is at most this many stream positions after the reduction.
 constexpr std::uint64_t max_critical_distance = 4;
 /// From this size on, saving a copy of a value matters more than saving an allocation.
@@ -42,8 +39,7 @@ Deadline Collectives::get_deadline(const Request& request, bool is_last_hop) con
 
 bool Collectives::start_if_critical(StreamMark mark, Reduction reduction,
                                     std::span<detail::FutureHeader* const> futures, FutureState& result) {
-  if (layout_.node_count > (are_all_nodes_spinning_ ? AllReducer::max_node_count : max_sleeping_node_count))
-    return false;
+  if (!all_reducer_.has_pattern()) return false;
   // A list is the only future of its reduction.
   const std::size_t value_count = reduction == Reduction::sum ? futures.size() * get_state(futures[0]).point_count : 1;
   const std::size_t total_bytes = value_count * result.type.size;

@@ -45,7 +45,8 @@ class Collectives {
   void set_tree(std::span<const std::uint32_t> parents) {
     tree_ = std::make_shared<NodeTree>(layout_.node_index, parents);
   }
-  void set_all_nodes_spinning(bool are_spinning) { are_all_nodes_spinning_ = are_spinning; }
+  AllReducer& x_reducer() { return all_reducer_; }
+  void set_critical_pattern(ReductionPattern pattern) { all_reducer_.set_pattern(std::move(pattern)); }
 
   /// The collectives that the program has started. Equal on all nodes.
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
@@ -87,7 +88,6 @@ class Collectives {
   std::shared_ptr<const NodeTree> control_tree_;
   std::shared_ptr<const NodeTree> tree_ = control_tree_;
   std::uint64_t call_count_ = 0;
-  bool are_all_nodes_spinning_ = false;
   std::array<std::optional<FutureReference>, 4> recent_results_;  ///< A ring, of reductions that suit the AllReducer.
   std::uint64_t recent_result_count_ = 0;
   Messenger& messenger_;
