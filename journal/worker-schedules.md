@@ -42,6 +42,26 @@ Seconds for 26,000 iterations of `poisson 64` on 16 workers, as the median of 3 
 On 4 nodes of 4 workers, which compile nothing, spinning for 20 ms instead of 200 µs took `poisson 1024` from 1.32 to 1.02 s. The
 steal delay of 10 µs instead of 1 was within the noise there.
 
+## Results
+
+Before is 6e8d1802. Three alternating runs of 0.4 to 4 s, on one node of 16 workers unless stated. Ratios are times over MPI's.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| C1, `poisson 64` | 3.8 | 1.11 (0.98-1.25) | 0.8 |
+| The same on 32 workers | 5.7 | 1.17 (1.06-1.26) | |
+| The same on 4 nodes of 4 workers | 2.6 | 2.5 | 1.1 |
+| C2, `poisson 256` and `1024` | 2.8, 3.8 | 0.99 (0.95-1.01), 1.85 (1.72-1.99) | 1.0 |
+| C3, `advection 128` and `4096` | 1.39, 1.25 | 1.01 (1.00-1.24), 1.00 (0.99-1.02) | 1.1, 1.0 |
+| `coastal --refine 4 --tiles 328`, steps/s | 84.8 (75.2-87.3) | 85.1 (84.1-85.8) | |
+| `dunmere --tiles 800`, steps/s | 4.11 | 4.11 | |
+| A replayed empty task on one worker, ns | 60.0 (59.7-62.6) | 60.0 (59.2-60.8) | |
+| `poisson 64` with 32 workers on 16 cores, s | 4.22 | 3.99 | |
+| `poisson 45` on 8 cores beside two busy processes, s | 0.57 (0.43-0.58) | 0.56 (0.41-0.63) | |
+
+With 128 tiles, `poisson 181` went from 1.12 to 0.24 s at the first commit. A Python index launch on 8 workers took 8 and 13 µs a
+task, against 16 and 18 with 0.5.0, in two runs on the busy machine. C4 and C5 were not measured; the run of `ocean` gave no figure.
+
 ## Wrong guesses
 
 - **Slow runs on the busy machine were blamed on the hypervisor.** Bound threads stayed fast in the same minute. In the samples, two
@@ -57,6 +77,8 @@ steal delay of 10 µs instead of 1 was within the noise there.
 - **C1 on one node.** In the profile, about a third of the issuing thread's samples are issuing and retiring, 4 to 5 µs an iteration.
   That and the threads' 7.7 µs add up to the measured time, so little of it overlaps: a lane that becomes ready during a launch waits.
   The next steps are a cheaper launch and `reduce` (futures, their retention, `publish_mark`), and polling lane 0 inside them.
+- **`poisson 1024`** is not compiled, since its launches take over 200 µs. It was not profiled; stealing is the suspect. Raising
+  `max_compiled_launch_duration` would let the selector decide, but then `coastal` must be measured again.
 - **C4.** The entry costs the same at any tile count, but `Coherence::is_satisfied` and `apply_exit` still visit each tile's ghost copies,
   and the issuing thread folds each reduction once more when it retires. Two recordings that follow each other could skip the first.
 - **Several nodes compile nothing**, so messages and migrations never occur inside a compiled fragment, and the ring's queues all remain.
