@@ -7,3 +7,17 @@ Local runs cannot show their sum, since the cost of a frame and the slow machine
 
 1. Is the small job's rate (H2) or its implicit solver (H4) better or worse than the release's?
 2. The interval may now be 50 times the cost of a checkpoint. Does a paused machine (R2) now cost more?
+
+## First comparison
+
+64 machines and 2 spares, 56644869 alternating with 0.5.0. All checksums agreed.
+
+| | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| H2, steps/s in the loop | 156, 168, 138 | 124, 165, 132 | 0.85 |
+| H4, steps/s in the loop | 5.85, 5.49, 5.64 | 7.18, 7.30, 6.19 | 1.27 |
+| 5,000 steps with one paused machine, s from launch to exit | 46.5, 45.2, 53.4 | 48.3, 47.4, 46.3 | 1.02 |
+| R2 in those runs, s as `--report` gives it | 8.0, 7.0, 3.8 | 8.4, 8.1, 3.8 | 1.16 |
+| Of that, the program's start | 0.31, 0.29, 0.20 | 0.57, 0.46, 0.60 | 2.0 |
+
+The new build was slower in five of six explicit pairs. **Question for a second cluster:** is that noise, or the balancer's corrected load windows (a4bcead0)?

@@ -34,6 +34,7 @@ check_program() {
 }
 
 PYTHONPATH=$(echo "$installation"/lib/python3.*/site-packages) "$python" -B -m unittest discover tests/python '*_test.py'
+check_program "$python" -c 'import reprise; runtime = reprise.Runtime(); print(runtime.compute_checksum())'
 check_program "$build/pip/bin/mixed"
 check_program coastal --steps 20
 check_program reprise-bench stencil --tiles 6 --steps 40 --task-us 500:500 --task-mode sleep

@@ -155,8 +155,9 @@ TEST_F(SeparateDisksTest, ATakeoverRefusesToStartAHiddenLogOfTheLostMachine) {
 }
 
 TEST_F(SeparateDisksTest, ATakeoverCreatesUnlistedFilesThatCannotContinueOthers) {
+  // `shared` stands for a local directory, so the first task keeps slower machines from finding rank 0's log there.
   start_machines(
-      {"checkpoint:", "sh:cd ../shared; test -e log || echo 1 > log", "task:true", gate,
+      {"checkpoint:", "sh:cd ../shared; test ! -e log", "task:true", "sh:cd ../shared; echo 1 > log", "task:true", gate,
        "sh:cd ../shared; echo 2 > summary; scratch=$(mktemp -d -p .); echo 3 >> $scratch/log; rm -r $scratch"});
   wait_for_gate();
   ASSERT_TRUE(wait_until([&] { return run_shell("cat shared/log 2>&1") == "1\n"; }));

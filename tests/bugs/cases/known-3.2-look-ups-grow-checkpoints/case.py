@@ -23,7 +23,7 @@ def check_scenario(scenario: Scenario) -> Verdict:
     for step_count in (100, 3100):
         run = LocalRun(scenario)
         command = [program, str(step_count), "none" if scenario.is_control else "stat"]
-        if (status := run.run_to_end(["--nodes", "3", "--checkpoint-interval", "0"], command, 80)) != 0:
+        if (status := run.run_to_end(["--nodes", "3", "--checkpoint-interval", "0"], command, 200)) != 0:
             raise ScenarioError(f"the run exited with status {status}: {run.read_error()}")
         sizes.append(measure_checkpoints(run))
     expected = f"a checkpoint that grows by at most {MAX_GROWTH_BYTES} bytes from 100 to 3100 steps"

@@ -14,7 +14,7 @@ MESSAGE = "a process outside the run has opened the FIFO rows"
 def check_scenario(scenario: Scenario) -> Verdict:
     model = scenario.build_program("empty_model.c")
 
-    def run_with_peer(name: str, run_script: str, peer_script: str) -> tuple[int | None, bool]:
+    def run_with_peer(name: str, run_script: str, peer_script: str) -> tuple[int | None, bool, str]:
         directory = scenario.create_directory(name)
         inside_peer = f"{peer_script} & " if scenario.is_control else ""
         command = ["bash", "-ec", f"mkfifo rows; {inside_peer}{run_script}; wait; {model}"]
@@ -22,9 +22,9 @@ def check_scenario(scenario: Scenario) -> Verdict:
         if not scenario.is_control:
             wait_until((directory / "rows").exists, "the FIFO")
             scenario.start_process(["bash", "-c", peer_script], directory).wait_for_exit(30)
-        return run.wait_for_exit(30).status, MESSAGE in run.error
+        return run.wait_for_exit(30).status, MESSAGE in run.error, run.output if scenario.is_control else ""
 
-    expected = 2 * [(0, False) if scenario.is_control else (1, True)]
+    expected = [(0, False, f"{ROW_COUNT}\n"), (0, False, "1\n")] if scenario.is_control else 2 * [(1, True, "")]
     actual = [
         run_with_peer("reader", f"seq {ROW_COUNT} >rows", "wc -l <rows"),
         run_with_peer("writer", "cat rows", "echo 1 >rows"),
