@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -89,9 +90,14 @@ DirectoryLock lock_directory(const Path& directory, std::optional<NodeId> node) 
     if (errno != EAGAIN && errno != EACCES) return file;
     throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
   }
+  std::string previous_holder = read_file(get_system_disk(), absolute(path));
   write_all(file->get(), fmt::format("{} {}\n", get_local_host_name(), getpid()));
   start_lock_renewal(path, file);
-  return file;
+  if (node) return file;  // Other nodes may still hold their locks when this one ends.
+  // A refused command leaves the directory as it was.
+  return {file.get(), [file, text = std::move(previous_holder)](const Descriptor*) {
+            if (ftruncate(file->get(), 0) == 0 && lseek(file->get(), 0, SEEK_SET) == 0) write_all(file->get(), text);
+          }};
 }
 
 Descriptor exclude_runs(const Path& directory) {
