@@ -1,7 +1,5 @@
 #include "engine/load_monitor.hpp"
 
-#include <numeric>
-
 #include "balancing/float_exception_mask.hpp"
 
 namespace reprise {
@@ -50,10 +48,8 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
 }
 
 void LoadMonitor::record_wait(std::uint64_t future_position) {
-  // Waiting for a value that lags behind does not synchronize the nodes. Issuing may then be a whole interval ahead of
-  // execution, so a window's tasks and its samples would belong to different phases.
-  const std::uint64_t previous_position = std::exchange(last_wait_position_, stream_.position);
-  if (future_position < std::midpoint(previous_position, stream_.position)) return;
+  // A value from before the previous wait lags behind, so waiting for it does not synchronize the nodes.
+  if (future_position < std::exchange(last_wait_position_, stream_.position)) return;
   if (phases_.size() == max_stored_phase_count) phases_.pop_front();
   phases_.push_back({stream_.position, static_cast<std::uint32_t>(std::exchange(phase_digest_, 0) >> 32)});
 }
