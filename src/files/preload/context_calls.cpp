@@ -87,10 +87,10 @@ extern "C" {
 // An allocator may call this while dlsym() allocates, so it does not use the C library's definition.
 char* getenv(const char* name) noexcept {
   if (*name == '\0') return nullptr;
-  const bool is_task = is_in_task();
-  if (is_task) lock_variables();
+  const bool is_concurrent = is_runtime_thread() || is_in_task();
+  if (is_concurrent) lock_variables();
   char* value = find_value(name);
-  if (is_task) unlock_variables();
+  if (is_concurrent) unlock_variables();
   check_variable(name, get_variable_position(name));
   return value;
 }

@@ -241,6 +241,8 @@ bool is_in_task() {
   return thread_origin.owner != nullptr && describe_caller().scope == Scope::task;
 }
 
+bool is_runtime_thread() { return thread_origin.scope == Scope::runtime; }
+
 const Counters& get_counters() {
   static std::atomic<const Counters*> counters;
   if (counters == nullptr && connection != Connection::unknown) [[unlikely]]

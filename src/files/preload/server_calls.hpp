@@ -40,6 +40,8 @@ const RuntimeHooks* get_runtime_hooks();
 Caller describe_caller();
 /// Whether the caller's scope is Scope::task. Much cheaper than describe_caller().
 bool is_in_task();
+/// Whether the runtime has created this thread.
+bool is_runtime_thread();
 /// See PreloadInterface.
 const Counters& get_counters();
 /// Whether the calls of this thread go to the server.
