@@ -21,3 +21,19 @@ Local runs cannot show their sum, since the cost of a frame and the slow machine
 | Of that, the program's start | 0.31, 0.29, 0.20 | 0.57, 0.46, 0.60 | 2.0 |
 
 The new build was slower in five of six explicit pairs. **Question for a second cluster:** is that noise, or the balancer's corrected load windows (a4bcead0)?
+
+## Second comparison
+
+`--steps 2200` on another 64 machines, in rotating order, as steps/s in the loop. These machines were slower, and the time limit ended the series after 14 of 18 runs.
+
+| Build | Runs | Median |
+| --- | --- | --- |
+| 0.5.0 | 91, 80, 72, 89 | 84 |
+| New | 82, 78, 89, 87, 89 | 87 |
+| New without a4bcead0 | 93, 105, 110, 92, 108 | 105 |
+
+Every run without the correction beat every run with it, so it is reverted, and load windows again lose their task times in `coastal`. The cause was not
+profiled. Our guess is that the balancer's constants were tuned to those lost samples, and that with all of them it chases bursts that end before a move pays.
+Restore the commit together with a new tuning. Whether the new build is really 1.25 times the release is open: nothing in it aims at the explicit step on one core.
+
+The longer start in a recovery, 0.5 against 0.3 s, is unexplained.

@@ -74,3 +74,6 @@ The `engine-*-delays-stop` cases spend most of their time in the stop that they 
 | `SeparateDisksTest.ARepeatListsMovesAndRemovesAStore` | Every run, although we took it for a race | A listing created a placeholder of size 0. The first fix covered only one listing |
 | The store tests of `parallel_test.py` with zarr 3 | 3 failures in two stages of one run | Its reading thread restarted a program whose paths are random |
 | backups-collect-overwrites-replaced-output | 1 of 33 | The case overwrote the file itself; see [open-rows-on-outputs.md](open-rows-on-outputs.md) |
+| `ATakeoverCreatesUnlistedFilesThatCannotContinueOthers` | 1 of 1 full run; always with a delay of 1 s on two nodes | The test's "local" directory is shared, so a slower node found rank 0's log. A wait now separates the look-up from the creation |
+| known-3.2-look-ups-grow-checkpoints | 1 of 1 full run | Its 3,100 steps exceeded a timeout of 80 s beside the builds. A step takes as long as in 0.5.0. The case compares sizes, and now has 200 s |
+| `LaunchContextTest` under the thread sanitizer | 11 of 96 | A real race: a library called `getenv` on the storage thread while the program called `setenv` |

@@ -84,3 +84,7 @@ What remains, in order:
 1. Log each node's issued and executed positions in H8, and bound the lead to about 8 steps. By arithmetic, 0.75 needs at most about 12. The reports can pay only then.
 2. Let a plan change until its position is reached, so that a late report needs no second migration.
 3. Time the repaired windows alone, on 64 machines too, and with a control run for the even load.
+
+## The correction of the load windows is reverted
+
+On 64 machines it cost 17% of the rate: see [figures-of-0.6.0.md](figures-of-0.6.0.md). Commit a4bcead0 has it, with its test.
