@@ -37,3 +37,16 @@ profiled. Our guess is that the balancer's constants were tuned to those lost sa
 Restore the commit together with a new tuning. Whether the new build is really 1.25 times the release is open: nothing in it aims at the explicit step on one core.
 
 The longer start in a recovery, 0.5 against 0.3 s, is unexplained.
+
+## Figures to keep, on one quiet machine
+
+a21e0845 alternating with 0.5.0 on 16 of 32 EPYC cores, three runs each. The first three last 1 to 3 s, which is less than the targets ask for.
+
+| | 0.5.0 | New |
+| --- | --- | --- |
+| A blocking all-reduce on 16 nodes, µs | 5.96, 5.31, 6.04 | 5.87, 5.87, 6.24 |
+| A round of halos on 16 nodes, µs | 1.82, 1.53, 2.19 | 2.70, 2.05, 2.20 |
+| A replayed empty task, ns | 60.5, 60.3, 62.6 | 62.8, 61.3, 64.5 |
+| Large `ocean` on 16 workers with splittable kernels and `--scale 0.7`, rate over MPI's | 2.40, 2.18, 2.42 | 2.50, 2.52, 2.63 |
+
+The halos and the empty task were slower in each pair, and their medians lie just above the release's range. Neither was profiled.
