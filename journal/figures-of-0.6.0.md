@@ -50,3 +50,14 @@ a21e0845 alternating with 0.5.0 on 16 of 32 EPYC cores, three runs each. The fir
 | Large `ocean` on 16 workers with splittable kernels and `--scale 0.7`, rate over MPI's | 2.40, 2.18, 2.42 | 2.50, 2.52, 2.63 |
 
 The halos and the empty task were slower in each pair, and their medians lie just above the release's range. Neither was profiled.
+
+## The cost of `--check-finite`
+
+`coastal --refine 4 --tiles 328` on one node of 16 workers, in three alternating pairs of 7 to 14 s on an idle but noisy machine, as steps/s.
+
+| | Without | With | Added time |
+| --- | --- | --- | --- |
+| Explicit | 95.7, 99.9, 109.6 | 86.5, 96.6, 98.4 | 11%, 3%, 11% |
+| Implicit | 17.1, 16.4, 12.5 | 13.7, 8.4, 7.8 | 25%, 95%, 61% |
+
+The goal is 10%. The check's share of the samples had suggested 12 to 14% for the implicit solver, so most of its cost there is not explained.
