@@ -96,11 +96,17 @@ class Agent {
   /// An id is final only in a committed membership.
   void answer_joining_node(const Peers::Delivery& delivery) {
     const auto* request = std::get_if<MembershipRequest>(&delivery.message.value());
-    if (request == nullptr || find_participation() == nullptr) return;
-    submit_request({.added_nodes = request->added_nodes});
-    const EpochState& state = find_participation()->member.get_state();
+    if (request == nullptr) return;
     HostList reply{config_.nodes, config_.target_active_count, {}};
-    if (state.is_membership_committed) reply.added_nodes = state.history.membership.added_nodes;
+    if (const Participation* participation = find_participation()) {
+      submit_request({.added_nodes = request->added_nodes});
+      const EpochState& state = participation->member.get_state();
+      if (state.is_membership_committed) reply.added_nodes = state.history.membership.added_nodes;
+    } else if (request->added_nodes.empty()) {
+      reply.added_nodes = config_.added_nodes;
+    } else {
+      return;
+    }
     node_.peers.send_reply(delivery.connection, reply);
   }
 
@@ -196,7 +202,7 @@ class Agent {
 
   void handle_lost_peer(const Peers::Delivery& loss) {
     if (Participation* participation = find_participation()) participation->member.handle_lost_peer(loss.peer);
-    if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss.peer, loss.is_refused);
+    if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss);
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer, loss.is_refused);
   }
 

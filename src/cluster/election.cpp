@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/codec.hpp"
+#include "cluster/join_client.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -60,6 +61,7 @@ void Election::handle_response(NodeId peer, const ProbeResponse& response) {
   if (response.run_time) node_.advance_run_time(*response.run_time);
   if (!is_probing()) return;
   learn_addresses(response);
+  unauthenticated_nodes_.erase(peer);
   if (peer >= node_.config.get_node_count()) return;
   is_quorum_known_ = false;
   if (responses_.insert_or_assign(peer, response).second) progress_time_ = node_.get_time();
@@ -81,7 +83,9 @@ void Election::handle_promise(NodeId peer, const Promise& promise) {
   progress_time_ = node_.get_time();
 }
 
-void Election::handle_lost_peer(NodeId peer) {
+void Election::handle_lost_peer(const Peers::Delivery& loss) {
+  const NodeId peer = loss.peer;
+  loss.is_unauthenticated ? void(unauthenticated_nodes_.insert(peer)) : void(unauthenticated_nodes_.erase(peer));
   expected_nodes_.erase(peer);
   awaited_promises_.erase(peer);
   if (responses_.erase(peer) != 0) is_quorum_known_ = false;
@@ -129,6 +133,11 @@ void Election::report_missing_nodes() {
   status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", present_count,
                                voters.size(), fmt::join(names, ", "));
   status.added_nodes = node_.config.added_nodes;
+  if (!unauthenticated_nodes_.empty()) {
+    const NodeId peer = *unauthenticated_nodes_.begin();
+    if (const std::string cause = find_refusal_cause(node_.platform, node_.config, peer); !cause.empty())
+      status.message += fmt::format("; {} refuses this node: {}", node_.describe(peer), cause);
+  }
   if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
     status.message += may_discard_live_run(node_.config, responses_)
                           ? fmt::format("; they may still be running this command, whose checkpoints {} would delete. ",

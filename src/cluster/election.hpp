@@ -19,7 +19,7 @@ class Election {
 
   void send_probe(NodeId peer);
   void handle_message(NodeId peer, const Message& message);
-  void handle_lost_peer(NodeId peer);
+  void handle_lost_peer(const Peers::Delivery& loss);
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Returns the plan once it is complete.
@@ -64,7 +64,8 @@ class Election {
   ProbeResponses responses_;
   std::map<NodeId, std::uint32_t> answer_ticks_;
   std::set<NodeId> awaited_promises_;
-  std::string chosen_run_id_;  ///< See RunChoice::get_run_id().
+  std::set<NodeId> unauthenticated_nodes_;  ///< Their last connection has failed for other credentials.
+  std::string chosen_run_id_;               ///< See RunChoice::get_run_id().
   EpochProposal proposal_;
 };
 

@@ -128,14 +128,14 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
   if (election_) election_->handle_message(peer, message);
 }
 
-void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
-  if (election_) election_->handle_lost_peer(peer);
-  if (is_refused) refusing_nodes_.insert(peer);
+void EpochSearch::handle_lost_peer(const Peers::Delivery& loss) {
+  if (election_) election_->handle_lost_peer(loss);
+  if (loss.is_refused) refusing_nodes_.insert(loss.peer);
   if (!refusal_time_ && quorum_.is_reached_by(refusing_nodes_)) refusal_time_ = node_.get_time();
   if (!first_refusal_time_) first_refusal_time_ = refusal_time_;
-  if (succession_) succession_->handle_lost_peer(peer);
+  if (succession_) succession_->handle_lost_peer(loss.peer);
   // The probes of an election show whether the run has ended during the pause.
-  if (is_refused && was_paused()) election_time_ = node_.get_time();
+  if (loss.is_refused && was_paused()) election_time_ = node_.get_time();
 }
 
 void EpochSearch::handle_tick() {

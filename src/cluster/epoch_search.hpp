@@ -26,7 +26,7 @@ class EpochSearch {
 
   void handle_message(NodeId peer, const Message& message);
   /// With `is_refused`, the machine of `peer` is up but runs no agent.
-  void handle_lost_peer(NodeId peer, bool is_refused);
+  void handle_lost_peer(const Peers::Delivery& loss);
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Call after every event. Returns an outcome if this agent must announce one, to get_present_nodes().

@@ -8,6 +8,13 @@
 #include "cluster/codec.hpp"
 
 namespace reprise::cluster {
+namespace {
+
+// Messages have the frame type 0.
+constexpr std::uint8_t ping_frame_type = 1;
+constexpr std::uint8_t pong_frame_type = 2;
+
+}  // namespace
 
 Credentials create_credentials(const AgentConfig& config) {
   std::string layout = std::to_string(config.target_active_count);
@@ -75,18 +82,29 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
     outgoing_.erase(event.connection);
     if (!is_link) return std::nullopt;
     links_.erase(link);
-    return Delivery{peer, std::nullopt, event.error == std::errc::connection_refused};
+    return Delivery{.peer = peer,
+                    .message = std::nullopt,
+                    .is_refused = event.error == std::errc::connection_refused,
+                    .is_unauthenticated = event.data.starts_with(authentication_failure_prefix)};
   }
   if (link == links_.end()) {
-    links_[peer] = {event.connection, is_incoming, std::nullopt};
+    links_[peer] = {event.connection, is_incoming, true};
+  } else if (is_link) {
+    link->second.is_open = true;
   } else if (event.kind == ConnectionEvent::Kind::opened && is_incoming && link->second.is_incoming) {
     // The peer has abandoned its previous connection.
     endpoint_.close(link->second.connection);
-    link->second = {event.connection, true, std::nullopt};
+    link->second = {event.connection, true, true};
     return Delivery{peer, std::nullopt};
   }
   if (event.kind != ConnectionEvent::Kind::frame) return std::nullopt;
-  links_[peer].unanswered_tick_count.reset();
+  if (event.frame_type == ping_frame_type) {
+    endpoint_.send(event.connection, "", pong_frame_type);
+    return std::nullopt;
+  }
+  // A peer with a new address may reach this agent while the link still tries the old one.
+  if (Link& own_link = links_[peer]; own_link.is_open) own_link.unanswered_tick_count.reset();
+  if (event.frame_type == pong_frame_type) return std::nullopt;
   return Delivery{peer, decode<Message>(event.data)};
 }
 
@@ -98,6 +116,8 @@ void Peers::close_unanswered_connections() {
       outgoing_.erase(link->second.connection);
       link = links_.erase(link);
     } else {
+      if (tick_count == config_.get_heartbeats_per_timeout() / 2)
+        endpoint_.send(link->second.connection, "", ping_frame_type);
       ++link;
     }
   }

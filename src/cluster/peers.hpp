@@ -9,6 +9,9 @@
 
 namespace reprise::cluster {
 
+/// Begins the reason for closing a connection whose ends have different Credentials.
+inline constexpr std::string_view authentication_failure_prefix = "authentication failed";
+
 /// Agents with different node lists or roles cannot connect, because their quorums would not intersect.
 Credentials create_credentials(const AgentConfig& config);
 
@@ -18,9 +21,10 @@ class Peers {
  public:
   struct Delivery {
     NodeId peer = 0;
-    std::optional<Message> message;  ///< Empty if the connection to `peer` is lost.
-    bool is_refused = false;         ///< The connection has failed because no agent listens on the machine of `peer`.
-    ConnectionId connection = 0;     ///< Set if `peer` is a `joining_node`.
+    std::optional<Message> message;   ///< Empty if the connection to `peer` is lost.
+    bool is_refused = false;          ///< The connection has failed because no agent listens on the machine of `peer`.
+    ConnectionId connection = 0;      ///< Set if `peer` is a `joining_node`.
+    bool is_unauthenticated = false;  ///< The connection has failed because `peer` has other credentials.
   };
 
   Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials);
@@ -35,14 +39,16 @@ class Peers {
   void wake() { endpoint_.wake(); }
   /// Waits briefly until the peers' machines have received everything.
   void linger() { endpoint_.linger(config_.get_heartbeat_interval()); }
-  /// Call once in each heartbeat interval. After a partition, a new connection does not wait for TCP's backoff.
+  /// Call once in each heartbeat interval. After a partition, a new connection does not wait for TCP's backoff. Some
+  /// messages have no answer, so a connection is closed only if a ping has none either.
   void close_unanswered_connections();
 
  private:
   struct Link {
     ConnectionId connection = 0;
     bool is_incoming = false;
-    std::optional<std::uint32_t> unanswered_tick_count;
+    bool is_open = false;
+    std::optional<std::uint32_t> unanswered_tick_count{};
   };
 
   void send_frame(NodeId peer, const std::string& frame);

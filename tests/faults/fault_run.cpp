@@ -132,6 +132,11 @@ void CheckedRun::check_result(const std::string& standard_output, const Json& re
   std::ranges::set_symmetric_difference(std::multiset(lines.begin(), lines.end()),
                                         std::multiset(expected_lines.begin(), expected_lines.end()),
                                         std::inserter(differing_lines, differing_lines.end()));
+  if (may_repeat_lines_) {
+    std::erase_if(differing_lines, [&](const std::string& line) {
+      return std::ranges::count(lines, line) == 2 && std::ranges::count(expected_lines, line) == 1;
+    });
+  }
   EXPECT_EQ(differing_lines, std::multiset<std::string>{}) << "these lines are missing or repeated";
 
   const auto files = read_files(directory_ / "output");

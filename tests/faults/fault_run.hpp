@@ -31,6 +31,8 @@ class CheckedRun {
   Json wait_for_recovery(const Json& previous_status, int active_count);
   /// Waits until a checkpoint is acknowledged after the one of `previous_status`.
   Json wait_for_next_checkpoint(const Json& previous_status);
+  /// Under `reprise node`, the successor of a killed coordinator may print its last lines a second time.
+  void permit_repeated_lines() { may_repeat_lines_ = true; }
   void expect_no_etcd_files(int node) const;
 
  protected:
@@ -46,6 +48,7 @@ class CheckedRun {
 
   Workload workload_;
   int length_;
+  bool may_repeat_lines_ = false;
   TemporaryDirectory directory_;
   std::unique_ptr<BackgroundRun> reference_run_;
   std::map<std::uint64_t, std::uint64_t> acknowledged_positions_;  ///< By epoch.

@@ -37,7 +37,8 @@ void wait_for_removal(CheckedRun& run, int node) {
 }
 
 TEST(MembershipTest, LosesMachinesOneAtATimeDownToThreeAndTakesOneBack) {
-  MachineRun run(Workload::dunmere, 7, 2);
+  MachineRun run(Workload::steps, 7, 4);
+  run.permit_repeated_lines();
   run.start_all_nodes();
   wait_for_active_voters(run, 7);
   for (const int node : {0, 5, 1, 3}) {
@@ -51,7 +52,8 @@ TEST(MembershipTest, LosesMachinesOneAtATimeDownToThreeAndTakesOneBack) {
 }
 
 TEST(MembershipTest, RemovedNodesAreAMajorityOfTheHostListAndStillWaitForTheVoters) {
-  MachineRun run(Workload::dunmere, 7, 2);
+  MachineRun run(Workload::steps, 7, 4);
+  run.permit_repeated_lines();
   run.start_all_nodes();
   wait_for_active_voters(run, 7);
   for (const int node : {0, 1, 2, 3}) {
@@ -67,7 +69,9 @@ TEST(MembershipTest, RemovedNodesAreAMajorityOfTheHostListAndStillWaitForTheVote
       [](const Json& status) { return status["message"].get<std::string>().starts_with("waiting for nodes: 0 of 3"); });
   for (const int node : {0, 1, 2, 3}) run.kill_node(node);
   for (const int node : {4, 5, 6}) run.start_node(node, {"--resume"});
-  EXPECT_GE(run.finish().back().at("resumed_position"), last_status["last_acknowledged_position"]);
+  const Json recoveries = run.finish();
+  ASSERT_EQ(recoveries.size(), 1) << recoveries;
+  EXPECT_GE(recoveries[0].at("resumed_position"), last_status["last_acknowledged_position"]);
 }
 
 TEST(MembershipTest, DrainMovesTheCoordinatorAndRepeatsNoWork) {
@@ -149,7 +153,8 @@ TEST(MembershipTest, SigtermToMostMachinesInTurnStopsTheRun) {
 }
 
 TEST(MembershipTest, ARunOutlivesEveryMachineOfItsHostListAndAnOutage) {
-  MachineRun run(Workload::dunmere, 2, 2);
+  MachineRun run(Workload::steps, 2, 4);
+  run.permit_repeated_lines();
   run.start_all_nodes();
   wait_for_active_voters(run, 2);
   for (const int node : {2, 3, 4}) {
