@@ -132,6 +132,7 @@ std::vector<Member> EpochMember::list_members() const {
 }
 
 void EpochMember::update_storage_membership() {
+  node_.refresh_addresses(list_members());
   quorum_ = create_quorum(node_.config, state_.history.membership);
   node_.storage_server->set_membership(state_.epoch, node_.list_storage_peers(list_members(), state_.history), quorum_);
 }

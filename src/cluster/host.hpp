@@ -138,6 +138,8 @@ class Host {
   virtual std::optional<MembershipRequest> take_membership_request() { return std::nullopt; }
   /// The AgentConfig::added_nodes for the members and clients of the metadata store that start from now on.
   virtual void set_added_nodes(const std::vector<Address>& /*added_nodes*/) {}
+  /// The machines of `nodes` may have new addresses under the same names. Blocks briefly for the name server.
+  virtual void refresh_addresses(const std::vector<Address>& /*nodes*/) {}
 };
 
 }  // namespace reprise::cluster

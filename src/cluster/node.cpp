@@ -71,6 +71,16 @@ void Node::learn_addresses(const std::vector<Address>& added_nodes) {
   host.set_added_nodes(config.added_nodes);
 }
 
+void Node::refresh_addresses(const std::vector<Member>& members) {
+  const bool is_first_epoch = known_incarnations_.empty();
+  std::vector<Address> addresses;
+  for (const Member& member : members) {
+    if (std::exchange(known_incarnations_[member.node], member.incarnation) != member.incarnation && !is_first_epoch)
+      addresses.push_back(config.get_node(member.node));
+  }
+  if (!addresses.empty()) host.refresh_addresses(addresses);
+}
+
 Quorum Node::get_quorum() const {
   const Membership& membership = state.history.membership;
   return create_quorum(config, has_other_host_list(config, membership) ? Membership{} : membership);

@@ -38,6 +38,8 @@ class Node {
                                                             const RunHistory& history) const;
   /// Adopts the Membership::added_nodes of the host list of `config`.
   void learn_addresses(const std::vector<Address>& added_nodes);
+  /// Looks up the host names of those `members` again whose agents are new since this one's first epoch.
+  void refresh_addresses(const std::vector<Member>& members);
   /// That of the membership in `state`, or of the host list if that does not apply.
   [[nodiscard]] Quorum get_quorum() const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
@@ -104,6 +106,7 @@ class Node {
 
   std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.
+  std::map<NodeId, std::uint64_t> known_incarnations_;
   std::string adopted_run_id_;
   std::optional<Duration> run_time_origin_;
   MetadataStoreConfig metadata_store_;

@@ -6,16 +6,19 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 namespace reprise {
 namespace {
 
 constexpr Duration max_result_age = std::chrono::seconds(10);
 constexpr Duration max_error_age = std::chrono::seconds(1);
+constexpr Duration max_refresh_wait_time = std::chrono::milliseconds(50);
 constexpr std::size_t max_prefetch_thread_count = 64;
 
 class ResolverErrorCategory final : public std::error_category {
@@ -49,12 +52,16 @@ class HostCache {
     std::unique_lock lock(mutex_);
     if (!entries_.contains(name)) update_entry(lock, name);
     Entry& entry = entries_[name];
-    if (get_system_clock().get_time() >= entry.refresh_time) {
-      entry.refresh_time = Duration::max();
-      stale_names_.push_back(name);
-      if (stale_names_.size() == 1) std::thread([this] { refresh_stale_names(); }).detach();
-    }
+    if (get_system_clock().get_time() >= entry.refresh_time) request_refresh(name);
     return entry.result;
+  }
+
+  void refresh_names(std::span<const Address> addresses) {
+    std::unique_lock lock(mutex_);
+    for (const Address& address : addresses) {
+      if (entries_.contains(address.host)) request_refresh(address.host);
+    }
+    is_refreshed_.wait_for(lock, max_refresh_wait_time, [this] { return stale_names_.empty(); });
   }
 
  private:
@@ -73,16 +80,29 @@ class HostCache {
     if (!result.error || entry.result.addresses.empty()) entry.result = std::move(result);
   }
 
+  /// Requires the lock.
+  void request_refresh(const std::string& name) {
+    if (std::exchange(entries_[name].refresh_time, Duration::max()) == Duration::max()) return;
+    stale_names_.push_back(name);
+    if (stale_names_.size() == 1) std::thread([this] { refresh_stale_names(); }).detach();
+  }
+
   void refresh_stale_names() {
-    for (std::unique_lock lock(mutex_); !stale_names_.empty(); stale_names_.pop_front()) {
-      update_entry(lock, stale_names_.front());
-    }
+    std::unique_lock lock(mutex_);
+    for (; !stale_names_.empty(); stale_names_.pop_front()) update_entry(lock, stale_names_.front());
+    is_refreshed_.notify_all();
   }
 
   std::mutex mutex_;
+  std::condition_variable is_refreshed_;
   std::map<std::string, Entry> entries_;
   std::deque<std::string> stale_names_;  ///< A thread runs as long as there are any.
 };
+
+HostCache& get_host_cache() {
+  static HostCache& cache = *new HostCache;  // Never destroyed, since its thread may outlast exit().
+  return cache;
+}
 
 }  // namespace
 
@@ -90,9 +110,10 @@ ResolvedHost resolve_host(const std::string& host) {
   in6_addr bytes{};
   if (::inet_pton(AF_INET, host.c_str(), &bytes) == 1 || ::inet_pton(AF_INET6, host.c_str(), &bytes) == 1)
     return {{host}, {}};
-  static HostCache& cache = *new HostCache;  // Never destroyed, since its thread may outlast exit().
-  return cache.resolve_name(host);
+  return get_host_cache().resolve_name(host);
 }
+
+void refresh_hosts(std::span<const Address> addresses) { get_host_cache().refresh_names(addresses); }
 
 void prefetch_hosts(std::span<const Address> addresses) {
   std::atomic<std::size_t> next_index = 0;

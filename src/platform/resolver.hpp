@@ -21,6 +21,8 @@ struct ResolvedHost {
 ResolvedHost resolve_host(const std::string& host);
 /// Resolves all hosts concurrently.
 void prefetch_hosts(std::span<const Address> addresses);
+/// Refreshes the cached results for `addresses`, whatever their age. Waits for that for at most 50 ms.
+void refresh_hosts(std::span<const Address> addresses);
 /// The first address of `host`, or `host` itself if it has none.
 std::string get_numeric_host(const std::string& host);
 

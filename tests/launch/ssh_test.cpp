@@ -67,6 +67,27 @@ TEST_F(HostFile, ResizeAndDrainMoveTheRunToOtherHosts) {
   expect_no_run_processes();
 }
 
+TEST_F(HostFile, AReplacementWithTheSameNameAndANewAddressBecomesActive) {
+  BackgroundCommand run(create_command(frequent_checkpoints, {step_program, "1000000"}));
+  wait_for_status(run_directory, has_checkpoint);
+  crash_host("wave3");
+  remove_all(get_disk("wave3"));
+  std::string names = read_file(directory / "names");
+  write_file(directory / "names", names.replace(names.find("192.0.2.3 "), 9, "192.0.2.33"));
+  const auto count_active_nodes = [](const auto& status) { return std::ranges::count_if(status["nodes"], is_running); };
+  wait_for_status(run_directory, [&](const auto& status) { return count_active_nodes(status) == 3; });
+  start_host("wave3");
+  run_on_host("wave3", "ip address flush dev eth0; ip address add 192.0.2.33/24 dev eth0");
+  const auto handover =
+      wait_for_status(run_directory, [&](const auto& status) { return count_active_nodes(status) == 4; });
+  const auto status = wait_for_status(run_directory, [&](const auto& next) {
+    return next["last_acknowledged_position"] > handover["last_acknowledged_position"];
+  });
+  EXPECT_EQ(status["epoch"], handover["epoch"]) << run.read_standard_error();
+  kill(run.get_pid(), SIGTERM);
+  EXPECT_EQ(run.wait().exit_status, 143);
+}
+
 TEST_F(HostFile, LocalOutputFilesAreCollectedOnTheLaunchersHost) {
   const std::string program = REPRISE_BINARY_DIRECTORY "/test-bin/output_program";
   const auto run = run_command(create_command({"--output-location=local"}, {program, local_directory / "output", "3"}));

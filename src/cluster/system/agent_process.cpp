@@ -28,6 +28,7 @@
 #include "files/server/writer_notes.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -180,6 +181,8 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(mutex_);
     added_nodes_ = added_nodes;
   }
+
+  void refresh_addresses(const std::vector<Address>& nodes) override { refresh_hosts(nodes); }
 
   void flush_events() {
     std::unique_lock lock(mutex_);
