@@ -121,6 +121,8 @@ class RemoteLauncher final : public AgentPool {
     std::vector<Address> hosts;
     for (const std::string& entry : request.hosts.empty() ? plan_.hosts : request.hosts) {
       Address address = parse_hosts({entry}, 1).front();
+      if (plan_.wrap_shared_command && std::ranges::count(plan_.hosts, address.host) == 0)
+        throw std::invalid_argument(fmt::format("--hostfile: {} is not in the Slurm job's allocation", address.host));
       const bool has_nodes = node_counts.contains(address.host);
       if (entry == address.host || entry.ends_with(']') || has_nodes) address.port = 0;
       if (!request.hosts.empty() || has_nodes || !drained_hosts.contains(address.host))

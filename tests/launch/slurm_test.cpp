@@ -75,6 +75,33 @@ TEST_F(Slurm, RunRestartsALostTask) {
   expect_no_run_processes();
 }
 
+TEST_F(Slurm, ResizeUsesTheAllocationAndADrainedHostCanBeReleased) {
+  BackgroundCommand run(create_command(
+      {"salloc", "--nodes=3"}, "run",
+      {"--nodes=1", "--run-directory", run_directory, "--checkpoint-interval=0.2", "--report", report_path},
+      {step_program, "4000"}));
+  wait_for_status(run_directory, has_checkpoint);
+  const auto run_subcommand = [&](const std::string& name, const Arguments& arguments) {
+    return run_command(concatenate({reprise, name, "--run-directory", run_directory}, arguments));
+  };
+  write_file(directory / "further-hosts", "wave4\n");
+  const auto refusal = run_subcommand("resize", {"--nodes=2", "--hostfile", directory / "further-hosts"});
+  EXPECT_THAT(refusal.standard_error, HasSubstr("wave4 is not in the Slurm job's allocation"));
+  const auto resize = run_subcommand("resize", {"--nodes=3"});
+  ASSERT_EQ(resize.exit_status, 0) << resize;
+  EXPECT_EQ(read_status(run_directory)["nodes"][2]["host"], "wave3");
+  const auto drain = run_subcommand("drain", {"1"});
+  ASSERT_EQ(drain.exit_status, 0) << drain;
+  const auto release =
+      run_command({"scontrol", "update", "JobId=1", "NodeList=wave1,wave3"}, default_timeout, directory.get_path());
+  ASSERT_EQ(release.exit_status, 0) << release;
+  const auto result = run.wait();
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_expected_output("4000"));
+  EXPECT_TRUE(nlohmann::json::parse(read_file(report_path))["recoveries"].empty()) << result;
+  expect_no_run_processes();
+}
+
 TEST_F(Slurm, RunReturnsTheProgramsStatusAndEndsOnCtrlC) {
   const Arguments allocation{"salloc", "--nodes=3"};
   const auto result = run_command(create_command(allocation, "run", {"--run-directory", shared_directory / "a"},
