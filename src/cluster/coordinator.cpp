@@ -13,6 +13,8 @@ namespace reprise::cluster {
 namespace {
 
 constexpr Duration exclusion_time = std::chrono::minutes(5);
+/// While the user waits for a resize that needs the excluded nodes.
+constexpr Duration short_exclusion_time = std::chrono::seconds(30);
 constexpr std::size_t max_returned_peer_count = 3;
 /// A longer epoch shows that the coordinator's network works, even without checkpoints.
 constexpr Duration silent_peer_period = std::chrono::minutes(1);
@@ -151,7 +153,11 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (has_progressed) node_.silent_peers = {};
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
-  if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
+  const bool needs_excluded_nodes =
+      is_resize_requested_ && member_.get_active_nodes().size() + list_available_spares(state).size() <
+                                  state.history.get_target_active_count(node_.config);
+  if (node_.get_time() - start_time_ > (needs_excluded_nodes ? short_exclusion_time : exclusion_time))
+    state.history.excluded_nodes.clear();
   state.history.peak_rss_bytes =
       std::max(state.history.peak_rss_bytes, member_.aggregate_subtree().report.peak_rss_bytes);
   if (has_progressed && !state.is_stopping &&

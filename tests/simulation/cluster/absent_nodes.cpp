@@ -6,21 +6,6 @@
 
 namespace reprise::simulation {
 
-bool Survivors::is_quorum(const std::set<NodeId>& nodes) const {
-  const auto is_majority = [&](const std::set<NodeId>& non_voters) {
-    int balance = 0;
-    std::optional<NodeId> first_voter;
-    for (NodeId node = 0; node < node_count; ++node) {
-      if (non_voters.contains(node)) continue;
-      balance += nodes.contains(node) ? 1 : -1;
-      if (!first_voter) first_voter = node;
-    }
-    return balance > 0 || (balance == 0 && nodes.contains(first_voter.value()));
-  };
-  return is_majority(membership.non_voters) &&
-         is_majority(membership.previous_non_voters.value_or(membership.non_voters));
-}
-
 Survivors find_survivors(SimulatedCluster& cluster) {
   Survivors survivors;
   std::uint64_t newest_epoch = 0;

@@ -17,7 +17,9 @@ struct Survivors {
   cluster::Membership membership;  ///< The newest in any state file.
   std::size_t node_count = 0;      ///< Of `membership`.
 
-  [[nodiscard]] bool is_quorum(const std::set<NodeId>& nodes) const;
+  [[nodiscard]] bool is_quorum(const std::set<NodeId>& nodes) const {
+    return has_majorities(membership, node_count, nodes);
+  }
 };
 
 Survivors find_survivors(SimulatedCluster& cluster);

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/agent_state_file.hpp"
+#include "cluster/codec.hpp"
 #include "output/output_catalog.hpp"
 
 namespace reprise::simulation {
@@ -21,7 +23,35 @@ std::optional<std::string> find_pack(const DiskSnapshot& disk, const Path& direc
   return storage::compute_checksum(content) == pack.checksum ? std::optional(std::move(content)) : std::nullopt;
 }
 
+/// Reads from a copy, because a read from the machine's disk would change the seed's random numbers.
+cluster::Membership read_membership(const DiskSnapshot& snapshot) {
+  DiskSnapshot state_files{{node_directory, std::nullopt}};
+  for (const char* name : storage::state_copy_names) {
+    if (const auto file = snapshot.find(Path(node_directory) / name); file != snapshot.end()) state_files.insert(*file);
+  }
+  Scheduler scheduler(0);
+  SimulatedDisk disk(scheduler);
+  disk.restore_snapshot(state_files);
+  const std::optional<std::string> body = storage::read_node_state_file(disk, node_directory);
+  return body ? cluster::decode<cluster::NodeState>(*body).history.membership : cluster::Membership{};
+}
+
 }  // namespace
+
+bool has_majorities(const cluster::Membership& membership, std::size_t node_count, const std::set<NodeId>& nodes) {
+  const auto is_majority = [&](const std::set<NodeId>& non_voters) {
+    int balance = 0;
+    std::optional<NodeId> first_voter;
+    for (NodeId node = 0; node < node_count; ++node) {
+      if (non_voters.contains(node)) continue;
+      balance += nodes.contains(node) ? 1 : -1;
+      if (!first_voter) first_voter = node;
+    }
+    return balance > 0 || (balance == 0 && nodes.contains(first_voter.value()));
+  };
+  return is_majority(membership.non_voters) &&
+         is_majority(membership.previous_non_voters.value_or(membership.non_voters));
+}
 
 Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, std::size_t listed_node_count,
                  WorkloadResult expected)
@@ -186,11 +216,12 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
     return file.second && file.second->find(record) != std::string::npos;
   };
   std::set<NodeId> holders;
+  cluster::Membership membership;
   for (NodeId node = 0; node < machines_.size(); ++node) {
-    if (damage_times_.contains(node) ||
-        std::ranges::any_of(machines_[node]->get_disk().get_durable_snapshot(), has_record)) {
-      holders.insert(node);
-    }
+    const DiskSnapshot disk = machines_[node]->get_disk().get_durable_snapshot();
+    const bool is_holder = std::ranges::any_of(disk, has_record);
+    if (is_holder) cluster::keep_newer(membership, read_membership(disk));
+    if (is_holder || damage_times_.contains(node)) holders.insert(node);
   }
   const bool has_all_active_nodes =
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
@@ -200,9 +231,8 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
   const bool has_copies = is_directory_shared_
                               ? std::ranges::any_of(simulation_.get_shared_disk().get_durable_snapshot(), has_record)
                               : holders.size() >= required_count;
-  const std::set<NodeId> voters = list_voters(acknowledged_epoch_);
-  const std::size_t vote_count = std::ranges::count_if(holders, [&](NodeId node) { return voters.contains(node); });
-  if (has_all_active_nodes && 2 * vote_count >= voters.size() && has_copies) return;
+  const std::size_t node_count = listed_node_count_ + membership.added_nodes.size();
+  if (has_all_active_nodes && has_majorities(membership, node_count, holders) && has_copies) return;
   simulation_.report_failure(
       fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
                   acknowledged_position_, fmt::join(holders, " ")));

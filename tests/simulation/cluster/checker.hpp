@@ -11,6 +11,9 @@ namespace reprise::simulation {
 inline constexpr const char* node_directory = "/run";
 inline constexpr const char* shared_directory = "/shared/run";
 
+/// Whether `nodes` are a quorum of `membership`, which has `node_count` ids. It does not call the agents' own rule.
+bool has_majorities(const cluster::Membership& membership, std::size_t node_count, const std::set<NodeId>& nodes);
+
 /// Observes what crosses the agents' Host interface, and reports every broken promise to the simulation.
 class Checker {
  public:

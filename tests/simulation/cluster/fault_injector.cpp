@@ -77,7 +77,7 @@ void FaultInjector::signal_standby() {
 }
 
 void FaultInjector::heal_all_faults() {
-  cluster_.log("all faults heal");
+  if (!pending_healings_.empty()) cluster_.log("all faults heal");
   for (const auto& [id, heal] : std::exchange(pending_healings_, {})) heal();
 }
 

@@ -7,12 +7,16 @@
 #include <array>
 #include <stdexcept>
 
+#include "simulation/cluster/absent_nodes.hpp"
+
 namespace reprise::simulation {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration change_timeout = 3min;
+/// The end of the run excuses only a wait that has been shorter.
+constexpr Duration max_unfinished_wait_time = 1min;
 constexpr std::size_t min_live_count = 3;
 
 /// Plays the user and the environment.
@@ -20,6 +24,7 @@ class MembershipDriver {
  public:
   MembershipDriver(Simulation& simulation, Random& random, SimulatedCluster& cluster)
       : simulation_(simulation), random_(random), cluster_(cluster) {}
+  virtual ~MembershipDriver() = default;
 
   [[nodiscard]] std::vector<NodeId> list_live_nodes() const {
     std::vector<NodeId> nodes;
@@ -39,7 +44,8 @@ class MembershipDriver {
   /// Returns false if the run ends or `change_timeout` passes first. Repeats `request` meanwhile, as a command does.
   bool wait_until(const std::function<bool()>& is_done, const std::optional<cluster::MembershipRequest>& request = {}) {
     const auto is_over = [&] { return cluster_.get_outcome() || is_done(); };
-    for (Duration time{0}; time < change_timeout && !is_over(); time += 1s) {
+    for (wait_time_ = {}; wait_time_ < change_timeout && !is_over(); wait_time_ += 1s) {
+      heal_faults();
       if (request) cluster_.get_node(draw_live_node()).request = request;
       simulation_.run_until(is_over, 1s);
     }
@@ -94,28 +100,47 @@ class MembershipDriver {
     }
   }
 
+  void roll_back_disk(NodeId node) {
+    if (node >= old_disks_.size() || old_disks_[node].empty()) return;
+    cluster_.log(fmt::format("FAULT: the disk of node {} is rolled back", node));
+    cluster_.get_machine(node).get_disk().restore_snapshot(
+        old_disks_[node][random_.draw_integer(old_disks_[node].size())]);
+  }
+
+  void erase_disk(NodeId node) {
+    cluster_.log(fmt::format("FAULT: the disk of node {} is empty", node));
+    cluster_.get_machine(node).get_disk().restore_snapshot({});
+  }
+
+  /// One disk is rolled back and one is intact.
+  void damage_some_disks(const std::vector<NodeId>& nodes, double empty_chance) {
+    const std::size_t damaged_index = random_.draw_integer(nodes.size());
+    roll_back_disk(nodes[damaged_index]);
+    for (std::size_t distance = 2; distance < nodes.size(); ++distance) {
+      if (random_.draw_chance(empty_chance)) erase_disk(nodes[(damaged_index + distance) % nodes.size()]);
+    }
+  }
+
   /// The removed nodes must form no epoch by themselves, and must join the run once they reach it.
   bool restore_removed_nodes() {
     const std::vector<NodeId> nodes = cluster_.get_status().non_voters;
     if (nodes.empty()) return true;
     const cluster::AgentConfig& config = cluster_.get_config();
-    // If no node of the host list is left, docs/guarantees.md tolerates only one damaged disk among them.
-    const bool may_empty_disks = list_live_nodes().front() < config.nodes.size();
-    const std::size_t damaged_index = random_.draw_integer(nodes.size());
-    const std::size_t intact_index = (damaged_index + 1) % nodes.size();
-    const double empty_chance = may_empty_disks ? 0.5 * static_cast<double>(random_.draw_integer(3)) : 0;
-    cluster_.log(fmt::format("FAULT: the removed nodes {} return, cut off from the others", nodes));
-    cut_off_nodes(nodes);
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      const NodeId node = nodes[index];
-      SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
-      if (index == damaged_index && node < old_disks_.size() && !old_disks_[node].empty()) {
-        cluster_.log(fmt::format("FAULT: the disk of node {} is rolled back", node));
-        disk.restore_snapshot(old_disks_[node][random_.draw_integer(old_disks_[node].size())]);
-      } else if (index != intact_index && random_.draw_chance(empty_chance)) {
-        cluster_.log(fmt::format("FAULT: the disk of node {} is empty", node));
-        disk.restore_snapshot({});
-      }
+    const bool has_listed_node = list_live_nodes().front() < config.nodes.size();
+    const bool is_cut_off = random_.draw_chance(0.6);
+    const double empty_chance = 0.5 * static_cast<double>(random_.draw_integer(3));
+    cluster_.log(
+        fmt::format("FAULT: the removed nodes {} return{}", nodes, is_cut_off ? ", cut off from the others" : ""));
+    if (is_cut_off) cut_off_nodes(nodes);
+    // docs/guarantees.md tolerates damage to all disks only if something else tells the nodes of their removal.
+    if (!config.shared_directory.empty() || (has_listed_node && !is_cut_off)) {
+      for (const NodeId node : nodes) random_.draw_chance(empty_chance) ? erase_disk(node) : roll_back_disk(node);
+    } else if (config.is_metadata_store_external && random_.draw_chance(0.5)) {
+      for (const NodeId node : nodes) roll_back_disk(node);
+    } else {
+      damage_some_disks(nodes, has_listed_node ? empty_chance : 0);
+    }
+    for (const NodeId node : nodes) {
       cluster_.get_node(node).is_destroyed = false;
       cluster_.start_agent(node, config.has_launcher);
     }
@@ -126,19 +151,22 @@ class MembershipDriver {
     return wait_for_live_voters();
   }
 
-  /// Throws unless `is_completed`, or the run has ended.
+  /// Throws unless `is_completed`, or the run has ended soon after the last wait began.
   void expect_completion(bool is_completed, const std::string& step) const {
-    if (!is_completed && !cluster_.get_outcome())
-      throw std::runtime_error(fmt::format("liveness: {} has not completed", step));
+    if (!is_completed && (!cluster_.get_outcome() || wait_time_ > max_unfinished_wait_time))
+      throw std::runtime_error(fmt::format("liveness: {} has not completed in {} s", step, wait_time_ / 1s));
   }
 
  protected:
+  virtual void heal_faults() {}
+
   Simulation& simulation_;
   Random& random_;
   SimulatedCluster& cluster_;
 
  private:
   std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
+  Duration wait_time_{0};                             ///< Of the last wait_until().
 };
 
 class RandomChanges : public MembershipDriver {
@@ -150,8 +178,10 @@ class RandomChanges : public MembershipDriver {
   /// Returns false if the run has ended, or waits after a fault.
   bool make_change() {
     // Every disk is then intact, and the copies are where the live nodes would place them.
-    if (!wait_for_live_voters() || !wait_for_checkpoint() || !wait_for_checkpoint() || !wait_for_live_voters())
-      return false;
+    const bool is_settled =
+        wait_for_live_voters() && wait_for_checkpoint() && wait_for_checkpoint() && wait_for_live_voters();
+    if (!may_wait_for_user()) expect_completion(is_settled, "the checkpoint between two changes");
+    if (!is_settled) return false;
     simulation_.run_for(random_.draw_duration(1ms, 1s));
     save_old_disks();
     has_fault_ = random_.draw_chance(0.4);
@@ -162,11 +192,21 @@ class RandomChanges : public MembershipDriver {
                                &RandomChanges::signal_node, &RandomChanges::lose_machine,
                                &RandomChanges::lose_domain, &RandomChanges::isolate_minority};
     const bool is_completed = (this->*steps[kind])();
-    if (!has_fault_) expect_completion(is_completed, fmt::format("the change of kind {}", kind));
+    if (!has_fault_ || !may_wait_for_user())
+      expect_completion(is_completed, fmt::format("the change of kind {}", kind));
     return is_completed;
   }
 
  private:
+  /// An agent that has received SIGTERM may exit, and so need its restart, after the other faults have healed.
+  void heal_faults() override { injector_.heal_all_faults(); }
+
+  /// Whether a concurrent fault has destroyed so many machines that the voters stay, or that a restart must wait.
+  bool may_wait_for_user() {
+    return list_live_nodes().size() < min_live_count ||
+           may_wait_for_destroyed_nodes(cluster_.get_config(), find_survivors(cluster_));
+  }
+
   /// The fault strikes during the change, and heals within 20 s.
   void inject_concurrent_fault(const std::optional<cluster::MembershipRequest>& request = {}) {
     if (!has_fault_) return;
@@ -202,8 +242,7 @@ class RandomChanges : public MembershipDriver {
     const auto has_count = [&] {
       return cluster_.get_status().active_nodes.size() == std::min<std::size_t>(count, list_live_nodes().size());
     };
-    // After an earlier cut, a node serves as a spare for 5 minutes, which exceeds one `change_timeout`.
-    return wait_until(has_count, request) || wait_until(has_count, request);
+    return wait_until(has_count, request);
   }
 
   bool drain_nodes() {

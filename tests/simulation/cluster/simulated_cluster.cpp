@@ -384,15 +384,19 @@ bool SimulatedCluster::wait_for_stage(Stage stage, Duration timeout) {
   return get_stage_count(stage) != count;
 }
 
-void SimulatedCluster::expect_status(const std::vector<std::string>& texts, Duration max_age) const {
-  const bool is_found = std::ranges::any_of(nodes_, [&](const Node& node) {
+bool SimulatedCluster::has_status(const std::vector<std::string>& texts, Duration max_age) const {
+  return std::ranges::any_of(nodes_, [&](const Node& node) {
     const auto is_contained = [&](const std::string& text) {
       return node.status_message.find(text) != std::string::npos;
     };
     return node.agent != nullptr && node.agent->is_running() && std::ranges::all_of(texts, is_contained) &&
            simulation_.get_scheduler().get_time() - node.status_time <= max_age;
   });
-  if (!is_found) throw std::runtime_error(fmt::format("liveness: the run waits, but no status contains {}", texts));
+}
+
+void SimulatedCluster::expect_status(const std::vector<std::string>& texts, Duration max_age) const {
+  if (!has_status(texts, max_age))
+    throw std::runtime_error(fmt::format("liveness: the run waits, but no status contains {}", texts));
 }
 
 void SimulatedCluster::log(std::string_view message) {

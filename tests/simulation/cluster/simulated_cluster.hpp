@@ -62,7 +62,9 @@ class SimulatedCluster {
   [[nodiscard]] std::uint64_t get_stage_count(Stage stage) { return stage_counts_[stage]; }
   /// Returns false if the run ends or `timeout` passes before `stage` occurs again.
   bool wait_for_stage(Stage stage, Duration timeout);
-  /// Throws unless some running agent has a status that contains all of `texts` and is at most `max_age` old.
+  /// Whether some running agent has a status that contains all of `texts` and is at most `max_age` old.
+  [[nodiscard]] bool has_status(const std::vector<std::string>& texts, Duration max_age = no_timeout) const;
+  /// Throws unless has_status().
   void expect_status(const std::vector<std::string>& texts, Duration max_age = no_timeout) const;
   [[nodiscard]] const Workload& get_workload() const { return workload_; }
   /// Prints `message` with the simulated time, if verbose.

@@ -67,8 +67,9 @@ bool inject_rollback_after_partition(Simulation& simulation, Random& random, Sim
                            cluster.wait_for_stage(Stage::acknowledgement, stage_timeout) &&
                            cluster.get_checker().may_damage_disk(damaged_node);
   // A shared directory tells the stale nodes that they have been removed, so they are not even a bare quorum.
+  const std::size_t voter_count = cluster.get_node_count() - cluster.get_status().non_voters.size();
   const bool is_removal_visible =
-      !cluster.get_config().shared_directory.empty() && !cluster.get_status().non_voters.empty();
+      !cluster.get_config().shared_directory.empty() && voter_count < cluster.get_node_count();
   if (is_injected) {
     cluster.log(fmt::format("FAULT: the quorum loses power, and the disk of node {} is rolled back", damaged_node));
     for (const NodeId node : quorum) cluster.get_machine(node).lose_power();
@@ -84,8 +85,11 @@ bool inject_rollback_after_partition(Simulation& simulation, Random& random, Sim
   }
   if (is_injected) {
     simulation.run_for(stage_timeout);
-    if (!cluster.get_config().is_metadata_store_external && !cluster.get_outcome())
-      cluster.expect_status({"waiting for nodes", is_removal_visible ? "no answer from" : "only record"});
+    const bool has_seen_removal =
+        is_removal_visible &&
+        cluster.has_status({"waiting for nodes", fmt::format(" of {} are available", voter_count)});
+    if (!cluster.get_config().is_metadata_store_external && !cluster.get_outcome() && !has_seen_removal)
+      cluster.expect_status({"waiting for nodes", "only record"});
   }
   for (const NodeId node : quorum) cluster.start_agent(node, false);
   return is_injected;
