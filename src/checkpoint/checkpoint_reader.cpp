@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "checkpoint/block_loader.hpp"
 #include "checkpoint/retention.hpp"
 #include "reprise/error.hpp"
 
@@ -27,7 +28,11 @@ auto get_location(const TileEntry& tile) {
 }  // namespace
 
 CheckpointReader::CheckpointReader(Platform& platform, const StorageClientOptions& options)
-    : store_(platform, options), id_(options.resume_record->id), node_id_(options.members[options.node_index].id) {
+    : platform_(platform),
+      options_(options),
+      store_(platform, options),
+      id_(options.resume_record->id),
+      node_id_(options.members[options.node_index].id) {
   const ManifestLocation location = get_manifest_location(*options.resume_record);
   insert_packs(packs_, location.packs);
   manifest_ = decode<Manifest>(store_.read_relayed_blob(packs_, location.manifest));
@@ -116,19 +121,15 @@ void CheckpointReader::load_tiles(std::span<const TileKey> keys,
   }
   loaded_contents_.own_directory = store_.get_own_directory();
 
-  auto tile = tiles.begin();
-  for (; tile != tiles.end() && tile->content.empty(); ++tile) get_destination(tile->key, 0);  // These sort first.
-  std::span<std::byte> destination;
-  std::size_t remaining_block_count = 0;
-  store_.read_blocks(packs_, blocks, [&](std::string_view bytes) {
-    if (remaining_block_count == 0) {
-      destination = get_destination(tile->key, get_total_size(tile->content));
-      remaining_block_count = tile++->content.size();
+  std::vector<std::byte*> destinations;
+  for (const TileEntry& tile : tiles) {
+    std::span<std::byte> destination = get_destination(tile.key, get_total_size(tile.content));
+    for (const Block& block : tile.content) {
+      destinations.push_back(destination.data());
+      destination = destination.subspan(block.size);
     }
-    --remaining_block_count;
-    std::ranges::copy(std::as_bytes(std::span(bytes)), destination.begin());
-    destination = destination.subspan(bytes.size());
-  });
+  }
+  load_blocks(platform_, options_, store_, packs_, blocks, destinations);
 }
 
 }  // namespace reprise::storage

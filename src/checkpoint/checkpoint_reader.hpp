@@ -14,6 +14,7 @@ namespace reprise::storage {
 /// Reads the checkpoint of `options.resume_record` from any surviving copies. Every call blocks until they are found.
 class CheckpointReader {
  public:
+  /// `options` must outlive this object.
   CheckpointReader(Platform& platform, const StorageClientOptions& options);
 
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
@@ -29,6 +30,8 @@ class CheckpointReader {
   /// Returns the entries of `keys` in the order of their location in the packs.
   std::vector<TileEntry> find_tiles(std::span<const TileKey> keys);
 
+  Platform& platform_;
+  const StorageClientOptions& options_;
   ReplicatedStore store_;
   CheckpointId id_;
   NodeId node_id_;

@@ -17,6 +17,9 @@ constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
 /// A manifest that retains more checkpoints is not kept itself, or their space would grow with the square of their
 /// count.
 constexpr std::size_t max_kept_retained_count = 4;
+constexpr Duration max_repair_delay = std::chrono::seconds(10);
+constexpr Duration max_pacing_duration = std::chrono::seconds(1);
+constexpr int min_interval_per_pacing_duration = 4;
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
@@ -87,6 +90,8 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
+  // The whole run waits for the node that restores the lost node's tiles, from the holders that have most to repair.
+  store_.start_yielding_to_restores(max_repair_delay);
   for (Pack& pack : manifest.packs) {
     if (!is_repaired_here(pack)) continue;
     const std::vector<NodeId> previous_holders = pack.holders;
@@ -94,6 +99,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
     if (!std::ranges::is_permutation(pack.holders, previous_holders)) own_report.packs.push_back(pack);
   }
   repair_output_packs(manifest, own_report);
+  store_.start_yielding_to_restores(Duration::zero());
   Report report = gather_reports(id_.position);
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
@@ -157,7 +163,13 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
         shard_writer.append_blob(std::string_view(*std::exchange(log_tail_, {})).substr(0, covered_log_tail_bytes_));
     manifest.metadata = shard_writer.append_blob(metadata);
   }
+  // The delay adds to the work that a failure repeats. A program waits for the other kinds.
+  const Duration now = platform_.get_clock().get_time();
+  const Duration interval = now - std::exchange(last_finish_time_, now);
+  if (id_.kind == CheckpointKind::automatic)
+    store_.start_pacing(std::min(max_pacing_duration, interval / min_interval_per_pacing_duration));
   const Shard shard = shard_writer.finish_shard(progress_);
+  store_.start_pacing(Duration::zero());
   ShardContents contents = shard_writer.take_contents();
   contents.own_directory = store_.get_own_directory();
 

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "checkpoint/idle_time_gate.hpp"
 #include "checkpoint/pack_content.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "checkpoint/storage_channel.hpp"
@@ -25,6 +26,10 @@ class ReplicatedStore {
 
   /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
   Reply add_copies(Pack& pack, PackContent& content);
+  /// For this long, copies that cross a network use only the idle time of both machines.
+  void start_pacing(Duration duration) { pacing_end_time_ = clock_.get_time() + duration; }
+  /// For this long, the holders serve restores before the reads of verify_copies() and repair_copies().
+  void start_yielding_to_restores(Duration duration) { yield_end_time_ = clock_.get_time() + duration; }
   /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.
   bool verify_copies(Pack& pack);
   /// Whether all recorded copies of `packs` are intact and enough, with one request to each holder. The caller has
@@ -57,6 +62,8 @@ class ReplicatedStore {
   void read_blocks(const PackTable& packs, std::span<const Block> blocks,
                    const std::function<void(std::string_view)>& consume,
                    const std::function<void()>& before_attempt = {});
+  /// See StorageChannel::reverse_search_order().
+  void reverse_search_order() { channel_.reverse_search_order(); }
   std::string read_blob(const PackTable& packs, std::span<const Block> blocks);
   /// Like read_blob, for content that every node reads.
   std::string read_relayed_blob(const PackTable& packs, std::span<const Block> blocks);
@@ -92,6 +99,9 @@ class ReplicatedStore {
   bool has_enough_holders(const Pack& pack);
   std::vector<Reply> upload_pack(std::span<const StoragePeer> servers, const Pack& pack, PackContent& content);
   std::vector<Reply> upload_chunks(std::span<const StoragePeer> servers, const Pack& pack, const PackContent& content);
+  /// Returns once this machine has been idle, or at the end of start_pacing().
+  void wait_for_idle_time();
+  [[nodiscard]] std::uint32_t count_milliseconds_until(Duration time) const;
   /// Returns nothing unless this node's own copy has `blocks` intact.
   std::optional<std::string> read_own_copy(const Pack& pack, std::span<const Block> blocks);
   Reply download_pack(const Pack& pack);
@@ -112,6 +122,9 @@ class ReplicatedStore {
   bool are_peers_current_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().
   std::map<NodeId, Duration> excluded_spares_;  ///< With the end of the exclusion.
+  IdleTimeGate idle_time_gate_{platform_};
+  Duration pacing_end_time_{0};
+  Duration yield_end_time_{0};
   Path own_directory_;
   std::unique_ptr<char[]> chunk_buffer_;  ///< Uninitialized, so that unused pages cost no memory.
   std::map<std::uint64_t, std::optional<std::uint64_t>> released_positions_;  ///< By epoch.

@@ -69,7 +69,8 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const ConnectionId connection = get_connection(servers[index]);
     endpoint_.send_parts(connection, std::array<std::string_view, 2>{header, data});
-    pending[connection] = {index, clock_.get_time() + get_timeout(servers[index].id, request.operation)};
+    pending[connection] = {index, clock_.get_time() + get_timeout(servers[index].id, request.operation) +
+                                      std::chrono::milliseconds(request.max_delay_milliseconds)};
   }
   std::vector<Reply> replies(servers.size(), Reply{false, "no reply within the request timeout"});
   const auto fail_if_overdue = [&](ConnectionId connection, PendingRequest& entry) {
@@ -167,7 +168,7 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
   };
   for (int rank = 0; rank < 4; ++rank) {
     for (std::size_t index = 0; index < peers.size(); ++index) {
-      const StoragePeer& peer = peers[(index + self) % peers.size()];
+      const StoragePeer& peer = peers[((is_search_reversed_ ? peers.size() - 1 - index : index) + self) % peers.size()];
       if (get_rank(peer.id) != rank) continue;
       Reply reply = read_copy({peer}, request, is_valid);
       if (reply.is_success) {

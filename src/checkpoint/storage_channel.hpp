@@ -44,6 +44,8 @@ class StorageChannel {
   /// calls try all such routes. A failed reply names the pack and the state of each holder.
   Reply search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
                       const ReplyValidator& is_valid, std::span<const StoragePeer> forwarders = {});
+  /// Makes search_copies() begin with the holder that it would otherwise ask last.
+  void reverse_search_order() { is_search_reversed_ = true; }
   /// Sends a further read to the server whose reply a ReplyValidator is given, on the same route.
   Reply call_source(const Request& request);
   /// Whether the server was recently slow or unreachable. Use it only if no other one will do.
@@ -90,6 +92,7 @@ class StorageChannel {
   std::optional<NodeId> last_source_;     ///< The node at which search_copies() last succeeded.
   Route source_route_;                    ///< Of the latest read_copy().
   std::optional<Route> forwarded_route_;  ///< Set if the latest forwarded read has succeeded.
+  bool is_search_reversed_ = false;
   Duration next_forwarding_time_{0};
   std::minstd_rand route_generator_{failover_.self + 1};
   std::atomic<bool> is_cancelled_ = false;

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "checkpoint/block_relay.hpp"
+#include "checkpoint/idle_time_gate.hpp"
 #include "checkpoint/job_queue.hpp"
 #include "checkpoint/mailbox.hpp"
 #include "checkpoint/pack_file.hpp"
@@ -22,6 +23,9 @@
 namespace reprise::storage {
 namespace {
 
+/// A restore counts as complete once it has requested no block for this long.
+constexpr Duration max_restore_request_gap = std::chrono::milliseconds(50);
+
 class Server final : public StorageServer {
  public:
   Server(Platform& platform, std::unique_ptr<Listener> listener, StorageServerOptions options)
@@ -30,6 +34,7 @@ class Server final : public StorageServer {
         options_(std::move(options)),
         upload_token_(generate_token(platform)),
         endpoint_(platform, get_storage_credentials(options_.credentials, options_.id), std::move(listener)),
+        idle_time_gate_(platform),
         monitor_(platform.create_monitor()),
         relay_(platform, options_.credentials, options_.id, [this](NodeId id) { return is_live(id); }),
         relay_jobs_(platform, [](const std::exception&) { /* The next acknowledgement repeats the collection. */ }),
@@ -72,19 +77,57 @@ class Server final : public StorageServer {
   }
 
  private:
+  /// The reply to a stored chunk, which invites the next one.
+  struct DelayedReply {
+    ConnectionId connection;
+    Duration deadline;
+  };
+
+  /// A request of a repair, which waits while another node restores its tiles from this one.
+  struct DelayedRequest {
+    ConnectionId connection;
+    Duration deadline;
+    std::string frame;
+  };
+
   void serve_requests() {
     while (!is_stopping_) {
-      const auto event = endpoint_.receive(no_timeout);
+      const bool has_delayed_work = !delayed_replies_.empty() || !delayed_requests_.empty();
+      const auto event = endpoint_.receive(has_delayed_work ? IdleTimeGate::poll_interval : no_timeout);
       if (event && event->kind == ConnectionEvent::Kind::frame) serve_request(event->connection, event->data);
       if (event && event->kind == ConnectionEvent::Kind::closed) uploads_.erase(event->connection);
       for (auto& [connection, reply] : take_relayed_replies()) send_reply(connection, std::move(reply));
+      send_delayed_replies();
+      serve_delayed_requests();
     }
   }
 
-  void serve_request(ConnectionId connection, std::string_view frame) {
+  void serve_delayed_requests() {
+    for (DelayedRequest& request : std::exchange(delayed_requests_, {})) {
+      if (clock_.get_time() >= std::min(request.deadline, restore_end_time_)) {
+        serve_request(request.connection, request.frame, false);
+      } else {
+        delayed_requests_.push_back(std::move(request));
+      }
+    }
+  }
+
+  void send_delayed_replies() {
+    for (auto entry = delayed_replies_.begin(); entry != delayed_replies_.end();) {
+      const bool is_due =
+          clock_.get_time() >= entry->deadline || (entry == delayed_replies_.begin() && idle_time_gate_.try_pass());
+      if (is_due) send_reply(entry->connection, {true, ""});
+      entry = is_due ? delayed_replies_.erase(entry) : std::next(entry);
+    }
+  }
+
+  void serve_request(ConnectionId connection, std::string_view frame, bool may_delay = true) {
     std::optional<Reply> reply;
     try {
+      const std::string_view whole_frame = frame;
       const Request request = decode_request(frame);
+      if (may_delay && request.max_delay_milliseconds != 0 && request.operation != Operation::write_chunk)
+        return delayed_requests_.push_back({connection, get_deadline(request), std::string(whole_frame)});
       if (auto result = execute_request(connection, request, frame)) reply = Reply{true, std::move(*result)};
       (request.pack.id.is_output() ? served_output_bytes_ : served_other_bytes_) +=
           frame.size() + (reply ? reply->data.size() : 0);
@@ -96,13 +139,19 @@ class Server final : public StorageServer {
     send_reply(connection, std::move(*reply));
   }
 
+  Duration get_deadline(const Request& request) {
+    return clock_.get_time() + std::chrono::milliseconds(request.max_delay_milliseconds);
+  }
+
   /// Returns nothing if the reply is sent later.
   std::optional<std::string> execute_request(ConnectionId connection, const Request& request, std::string_view data) {
     if (request.operation >= Operation::check_epoch) check_epoch(request.epoch);
     switch (request.operation) {
       case Operation::read_blocks: {
         std::string bytes = read_any_copy(request.pack, [&](File& file) { return read_blocks(file, request.blocks); });
-        return request.is_compressed ? compress_data(bytes) : std::move(bytes);
+        if (request.is_compressed) bytes = compress_data(bytes);
+        if (!request.pack.id.is_output()) restore_end_time_ = clock_.get_time() + max_restore_request_gap;
+        return bytes;
       }
       case Operation::read_chunk:
         return read_any_copy(request.pack, [&](File& file) {
@@ -143,7 +192,9 @@ class Server final : public StorageServer {
         return "";
       case Operation::write_chunk:
         write_chunk(connection, request, request.is_compressed ? std::string_view(decompress_data(data)) : data);
-        return "";
+        if (request.max_delay_milliseconds == 0 || !uploads_.contains(connection)) return "";
+        delayed_replies_.push_back({connection, get_deadline(request)});
+        return std::nullopt;
       case Operation::adopt_pack:
         prepare_directory();
         adopt_pack(disk_, options_.directory, request.pack, data, default_mode_);
@@ -323,6 +374,10 @@ class Server final : public StorageServer {
   std::uint64_t epoch_ = 0;
   bool is_directory_durable_ = false;
   std::map<ConnectionId, PackUpload> uploads_;
+  IdleTimeGate idle_time_gate_;
+  std::vector<DelayedReply> delayed_replies_;
+  std::vector<DelayedRequest> delayed_requests_;
+  Duration restore_end_time_{0};
   std::map<std::string, Mailbox> mailboxes_;
   std::map<std::string, Duration> verification_times_;
   Duration last_pruning_time_{0};

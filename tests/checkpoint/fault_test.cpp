@@ -122,6 +122,35 @@ TEST(CrashTest, NodeLossDuringRestore) {
   }
 }
 
+TEST(CrashTest, ASpareLoadsFromBothSurvivingHoldersAndOutlivesOne) {
+  const Workload workload{.tile_count = 3, .constant_tile_bytes = 4'500'000, .output_bytes = 0};
+  SimulatedRun run({.workload = workload});
+  run.start_epoch({0, 1, 2}, {3});
+  ASSERT_TRUE(run.run_to_step(1));
+  run.lose_power(2);
+  for (const NodeId id : {0, 1}) run.get_counters(id) = {};
+  // Nodes 0 and 1 read their own tiles. Anything beyond that is for the spare, until the repair begins.
+  const auto has_served_spare = [&](NodeId id) { return run.get_counters(id).read_bytes > 5'000'000; };
+  run.start_epoch({0, 1, 3});
+  ASSERT_TRUE(run.simulation.run_until([&] { return has_served_spare(0) && has_served_spare(1); }, 10s));
+  run.lose_power(1);
+  run.start_epoch({0, 3});
+  expect_complete_run(run, 0, 2, workload);
+}
+
+TEST(CrashTest, TheRepairWaitsForTheRestoreOfASpare) {
+  constexpr std::size_t tile_bytes = 12'000'000;
+  SimulatedRun run({.workload = {.tile_count = 3, .constant_tile_bytes = tile_bytes, .output_bytes = 0}});
+  run.start_epoch({0, 1, 2}, {3});
+  ASSERT_TRUE(run.run_to_step(1));
+  run.lose_power(2);
+  for (const NodeId id : {0, 1}) run.get_counters(id) = {};
+  run.start_epoch({0, 1, 3});
+  ASSERT_TRUE(run.simulation.run_until([&] { return run.get_resumed_count() == 3; }, 10s));
+  EXPECT_LT(run.get_counters(0).read_bytes + run.get_counters(1).read_bytes, 3 * tile_bytes + 1'000'000);
+  EXPECT_TRUE(run.run_to_step(1));
+}
+
 TEST(CrashTest, RestoreDoesNotWaitForARequestToTheFailedNode) {
   SimulatedRun run({});
   run.start_epoch({0, 1, 2, 3});

@@ -53,6 +53,7 @@ class SimulatedRun {
   void set_paused(NodeId id, bool is_paused);
   void cut_link(NodeId source, NodeId destination);
 
+  simulation::Machine& get_machine(NodeId id) { return *nodes_[id].machine; }
   simulation::SimulatedDisk& get_disk(NodeId id) { return nodes_[id].machine->get_disk(); }
   simulation::SimulatedDisk& get_shared_disk() { return file_server_.get_disk(); }
   StorageServer& get_server(NodeId id) { return *nodes_[id].server; }
@@ -61,6 +62,7 @@ class SimulatedRun {
   std::map<Path, std::string> list_files(NodeId id, const Path& directory = store_directory);
   /// The names of the packs that the acknowledged checkpoint references.
   std::set<std::string> list_referenced_packs();
+  [[nodiscard]] std::size_t get_resumed_count() const { return resumed_count_; }
   [[nodiscard]] std::uint64_t get_acknowledged_step() const { return record ? record->id.task_count : 0; }
 
   simulation::Simulation simulation;
