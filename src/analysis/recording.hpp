@@ -165,13 +165,15 @@ struct Recording {
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
   std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
   std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
-  // The ScheduleCompiler caches these two.
+  // The ScheduleCompiler caches these.
   std::optional<bool> is_compilable;
+  std::uint32_t record_count = 0;  ///< The launch records up to that of the last task.
+  std::size_t schedule_bytes = 0;
   std::vector<std::shared_ptr<const WorkerSchedule>> worker_schedules;
 
-  /// Approximate heap size, leaving out the invalidations and the worker schedules, which can grow later.
+  /// Approximate heap size, leaving out the invalidations, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {
-    return sizeof(Recording) + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
+    return sizeof(Recording) + schedule_bytes + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
            views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +
            joined_parts.size() * sizeof(TransferPart) + written_tiles.size() * sizeof(void*) +
            coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +

@@ -36,14 +36,7 @@ ExecutionOptions get_execution_options(Stream& stream) {
           .profiler = stream.diagnostics.get_profiler(),
           .is_checked = options.is_checked,
           .finite_check = stream.finite_check.get(),
-          .strip_bytes = options.strip_bytes,
-          .is_compilation_forced = options.is_compilation_forced};
-}
-
-/// The workers of a compiled fragment poll, so each needs a core. They send no message and record no event.
-bool can_compile_schedules(const RuntimeOptions& options) {
-  return options.node_count == 1 && options.worker_count > 1 && (options.may_spin || options.is_compilation_forced) &&
-         !options.is_profiling && !options.is_checked && !options.is_finite_checked;
+          .strip_bytes = options.strip_bytes};
 }
 
 }  // namespace
@@ -63,8 +56,8 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
                  .retain = [this](std::shared_ptr<void> memory) { executor_.retain(std::move(memory)); },
                  .get_first_pending = [this] { return executor_.get_first_pending(); },
                  .worker_count = stream.context.options.worker_count,
-                 .should_compile = can_compile_schedules(stream.context.options)
-                                       ? std::bind_front(&Executor::should_compile, &executor_)
+                 .should_compile = ScheduleCoordinator::is_enabled(stream.context.options)
+                                       ? std::bind_front(&ScheduleCoordinator::should_compile, &schedule_coordinator_)
                                        : std::function<bool(const Recording&)>()}),
       messenger_(get_transport(stream.context), stream.layout, stream.context.options.peer_credit_bytes,
                  stream.diagnostics.get_profiler()),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analysis/analyzer.hpp"
+#include "engine/schedule_coordinator.hpp"
 #include "execution/executor.hpp"
 #include "messaging/collective_tuner.hpp"
 #include "messaging/divergence_detector.hpp"
@@ -29,7 +30,12 @@ class Engine {
   }
   /// Call it after a wait of the program. It may block until all nodes are there.
   void tune_collectives() { collective_tuner_.tune_if_due(mark_); }
-  void on_tick(Duration now, Duration idle_duration) { divergence_detector_.on_tick(now, idle_duration); }
+  void on_tick(Duration now, Duration idle_duration) {
+    divergence_detector_.on_tick(now, idle_duration);
+    schedule_coordinator_.on_tick();
+  }
+  /// Call it before the run's last collective.
+  void close_schedule_coordinator() { schedule_coordinator_.close(); }
   void discard_recordings(Fragment& fragment) { replayer_.discard_recordings(fragment); }
   void discard_links(Trace& trace) { replayer_.discard_links(trace); }
 
@@ -72,6 +78,7 @@ class Engine {
   CollectiveTuner collective_tuner_{stream_.layout, stream_.context.options.may_spin, messenger_, executor_,
                                     collectives_};
   DivergenceDetector divergence_detector_;
+  ScheduleCoordinator schedule_coordinator_{stream_.context.options, executor_, messenger_, get_control_tree()};
   std::uint64_t open_confirmation_count_ = 0;
   std::uint64_t output_task_count_ = 0;  ///< On all nodes. A predicate may skip a task, so the stream does not tell.
 };

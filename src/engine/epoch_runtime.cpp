@@ -49,6 +49,7 @@ std::string EpochRuntime::run_collective(Collectives::Request request) {
 
 void EpochRuntime::finish_run(CheckpointMetadata metadata) {
   migrator_.close();
+  engine_.close_schedule_coordinator();
   if (load_monitor_) load_monitor_->close();
   if (const auto controller = std::move(placement_controller_)) controller->close();
   checkpointer_.finish_run(std::move(metadata));

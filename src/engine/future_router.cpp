@@ -47,7 +47,7 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction, std::sp
                                      FutureState& result) {
   for (detail::FutureHeader* future : futures) get_state(future).record_use(result.position);
   if (const FutureState* list = reduction ? &get_state(futures[0]) : nullptr;
-      list != nullptr && list->is_list && list->result_buffer != nullptr &&
+      list != nullptr && stream_.layout.node_count == 1 && list->is_list && list->result_buffer != nullptr &&
       list->result_buffer->attach_reduction(*reduction, result))
     return;
   if (reduction && engine_.start_if_critical(*reduction, futures, result)) return;

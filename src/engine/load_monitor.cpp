@@ -164,14 +164,10 @@ std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::
     entry.timed_task_count += sample.task_count;
     entry.duration += sample.duration;
   }
-  const Executor& executor = engine_.get_executor();
-  for (std::uint64_t index = executor.get_first_pending(); index != executor.get_issued_count(); ++index) {
-    const Operation& operation = executor.get_operation(index);
-    if (operation.is_finished() || operation.plan->kind != OperationKind::task || !is_in_window(operation.position))
-      continue;
-    const Placement placement = operation.plan->placement;
-    ++get_totals(get_tile_id(placement.tile, placement.tile_count), operation.position).task_count;
-  }
+  engine_.get_executor().for_each_pending_task([&](const OperationPlan& plan, std::uint64_t position) {
+    if (is_in_window(position))
+      ++get_totals(get_tile_id(plan.placement.tile, plan.placement.tile_count), position).task_count;
+  });
   std::erase_if(samples_, [&](const TaskSampler::Sample& sample) { return sample.position < request.end_position; });
   if (phases_end - phases_.begin() > kept_phase_count) phases_.erase(phases_.begin(), phases_end - kept_phase_count);
   std::vector<TileLoad> loads;

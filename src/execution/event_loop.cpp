@@ -113,8 +113,9 @@ void EventLoop::poll_between_batches() {
 }
 
 void EventLoop::flush_complete_frames() {
+  // The rounds do not know that a send may wait for a compiled fragment, which may need the peer's answer to the frame.
   const bool has_sent = messenger_.get_outbox().flush_if([this](const PendingFrame& frame) {
-    const bool is_due = frame.deadline.is_immediate() ||
+    const bool is_due = frame.deadline.is_immediate() || scheduler_.has_compiled_fragments() ||
                         (frame_interval_ && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
                         !schedule_.should_hold(frame);
     if (is_due && frame_interval_) flush_times_[frame.peer] = now_;

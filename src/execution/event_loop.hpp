@@ -44,6 +44,10 @@ class EventLoop final : public ExecutionState {
       return has_room(std::min<std::uint64_t>(options_.window_size, issue_limit_.get_limit()) / 16);
     });
   }
+  /// Blocks until a further compiled fragment may be added, unless a peer stalls the node.
+  void wait_for_fragment_entry() {
+    run_until([this] { return scheduler_.can_add_fragment() || is_stalled_by_peer(min_stall_duration); });
+  }
   /// With several nodes, call it for each issued operation. The IssueLimit counts each message as an operation, so
   /// joining them does not let issuing run further ahead.
   void count_parts(const Operation& operation) {
@@ -60,7 +64,8 @@ class EventLoop final : public ExecutionState {
   }
   /// Call it right after `count` operations were issued.
   void detect_independent_chains(std::uint64_t count) {
-    unfinished_task_limit_.detect_independent_chains(scheduler_, count);
+    // It reads arbitrary slots of pending operations, and those of compiled tasks are stale.
+    if (!scheduler_.has_compiled_fragments()) unfinished_task_limit_.detect_independent_chains(scheduler_, count);
   }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
   void wait_for_memory() {
@@ -121,7 +126,9 @@ class EventLoop final : public ExecutionState {
   /// Whether the node has had nothing to run for `duration`. The peer's program may be waiting outside the runtime for
   /// this one to reach a later call, so the limits that only shorten a stop must then yield.
   bool is_stalled_by_peer(Duration duration) {
-    if (idle_time_ - progress_idle_time_ < duration || scheduler_.has_event() || scheduler_.is_drained()) return false;
+    if (idle_time_ - progress_idle_time_ < duration) return false;
+    if (scheduler_.is_running_fragments()) return options_.layout.node_count > 1;
+    if (scheduler_.has_event() || scheduler_.is_drained()) return false;
     const Operation& oldest = scheduler_.get_operation(scheduler_.get_first_pending());
     return oldest.plan->is_transfer() || oldest.gate_count != 0;
   }
@@ -145,7 +152,7 @@ class EventLoop final : public ExecutionState {
     const std::uint64_t issued_count = scheduler_.get_issued_count();
     const bool needs_more_transfers = issued_count < transfer_phase_end_ &&
                                       issued_count - scheduler_.get_first_pending() < issue_limit_.get_min_limit();
-    return scheduler_.has_event() && !needs_more_transfers;
+    return scheduler_.has_event() && !needs_more_transfers && !is_stalled_by_peer(min_stall_duration);
   }
   /// Returns whether other workers had posted results.
   bool retire_operations();

@@ -24,7 +24,8 @@ class Executor {
 
   void wait_for_memory() { loop_.wait_for_memory(); }
   void begin_release(std::uint64_t position) { loop_.begin_release(position); }
-  bool should_compile(const Recording& recording) { return issuer_.should_compile(recording); }
+  [[nodiscard]] bool can_add_compiled_fragment() const { return scheduler_.can_add_fragment(); }
+  [[nodiscard]] bool has_contention() const { return scheduler_.has_contention(); }
   bool release(const Release& release, std::uint64_t position) { return issuer_.release(release, position); }
   void call_when_retired(std::function<void()> callback, std::size_t bytes = 0) {
     loop_.call_when_retired(std::move(callback), bytes);
@@ -50,8 +51,9 @@ class Executor {
   [[nodiscard]] Duration get_loop_time() const { return loop_.get_loop_time(); }
 
   TaskSampler& create_sampler(Clock& clock) { return scheduler_.create_sampler(clock); }
-  /// `index` is at least get_first_pending(), and below get_issued_count().
-  [[nodiscard]] const Operation& get_operation(std::uint64_t index) const { return scheduler_.get_operation(index); }
+  void for_each_pending_task(absl::FunctionRef<void(const OperationPlan&, std::uint64_t position)> visit) const {
+    scheduler_.for_each_pending_task(visit);
+  }
 
   /// Joins all threads after their current operations.
   void stop() { scheduler_.stop(); }

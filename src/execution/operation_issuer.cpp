@@ -42,20 +42,42 @@ std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const 
   return {merged, count};
 }
 
-bool OperationIssuer::should_compile(const Recording& recording) {
-  if (options_.is_compilation_forced) return true;
-  return !scheduler_.has_contention() &&
-         selector_.should_compile(get_system_clock().get_time(), scheduler_.get_first_pending(),
-                                  recording.operations.size(), recording.operations.back().record_index + 1);
-}
-
 void OperationIssuer::release_compiled(const Release& release, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
-  loop_.run_until([this] { return scheduler_.can_add_fragment(); });
+  const WorkerSchedule& schedule = *release.worker_schedule;
   loop_.wait_for_window(plans.size());
   loop_.count_long_tasks(plans, true);
-  scheduler_.add_fragment(release, arena_, position);
+  const std::uint64_t first_operation = scheduler_.get_issued_count();
+  const auto add_operation = [&](std::uint32_t offset) -> Operation& {
+    scheduler_.skip_operations(first_operation + offset);
+    const OperationInput input{&plans[offset], nullptr, position + plans[offset].position_offset};
+    Operation& operation = scheduler_.add_operation(input, {}, 0);
+    if (options_.layout.node_count > 1) loop_.count_parts(operation);
+    return operation;
+  };
+  // The event loop looks at the oldest pending operation.
+  if (!plans.front().is_transfer()) add_operation(0);
+  for (const WorkerSchedule::Step& step : schedule.transfers.steps) gate_operation(add_operation(step.offset), true);
+  scheduler_.add_fragment(schedule, arena_, first_operation, position);
+  is_after_compiled_fragment_ = true;
   loop_.end_release();
+  if (release.recording->transfer_bytes != 0) loop_.call_when_retired(nullptr, release.recording->transfer_bytes);
+  loop_.wait_for_fragment_entry();
+}
+
+// To wait here instead could deadlock: a peer's program may wait outside the runtime for this one to reach a later
+// call.
+void OperationIssuer::begin_blocked_range() {
+  blocked_ranges_.push_back({scheduler_.get_issued_count(), scheduler_.get_issued_count()});
+  const auto unblock = [this] {
+    const IndexRange range = blocked_ranges_.front();
+    blocked_ranges_.pop_front();
+    for (std::uint64_t index = range.begin; index != range.end; ++index) {
+      scheduler_.get_operation(index).gate_count -= Operation::blocking_gate - 1;
+      open_gate(index);
+    }
+  };
+  loop_.call_when_retired(unblock, 0);
 }
 
 bool OperationIssuer::release(const Release& release, std::uint64_t position) {
@@ -63,7 +85,11 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
     release_compiled(release, position);
     return false;
   }
-  loop_.run_until([this] { return !scheduler_.has_compiled_fragments(); });
+  if (std::exchange(is_after_compiled_fragment_, false) && scheduler_.has_compiled_fragments()) begin_blocked_range();
+  return release_dynamic(release, position);
+}
+
+inline bool OperationIssuer::release_dynamic(const Release& release, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
 
   const bool is_depth_first = loop_.has_long_tasks();
@@ -83,6 +109,9 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
     const std::size_t count = end - begin;
     loop_.wait_for_window(count);
     loop_.count_long_tasks(plans.subspan(begin, count), release.is_replayed);
+    const bool is_blocked = !blocked_ranges_.empty();
+    if (is_blocked) blocked_ranges_.back().end += count;
+    const bool may_enqueue = !is_depth_first && !is_blocked;
     // Each call gets its own loop, so the state of rounds and profiling takes no register in the loop without them.
     const auto issue_operations = [&](const auto& register_operation) {
       Scheduler& scheduler = scheduler_;
@@ -96,11 +125,11 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
         Operation& operation = scheduler.add_operation({&plan, record, position + plan.position_offset}, distances,
                                                        schedule.get_default_round());
         register_operation(operation, link_index++);
-        if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr &&
-            !is_depth_first && !plan.is_chained) [[likely]] {
+        if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr && may_enqueue &&
+            !plan.is_chained) [[likely]] {
           scheduler.enqueue(operation, plan.worker);
         } else {
-          gate_operation(operation);
+          gate_operation(operation, is_blocked);
         }
       }
     };
@@ -140,11 +169,10 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
   return has_stored_rounds;
 }
 
-/// Holds the operation back until its message or its futures have arrived.
-void OperationIssuer::gate_operation(Operation& operation) {
+void OperationIssuer::gate_operation(Operation& operation, bool is_blocked) {
   const OperationPlan& plan = *operation.plan;
   const std::uint64_t index = operation.index;
-  operation.gate_count = 1;
+  operation.gate_count = is_blocked ? Operation::blocking_gate + 1 : 1;
   if (plan.kind == OperationKind::task) {
     if (plan.is_chained) scheduler_.get_chains().link_task(operation, scheduler_.get_first_pending());
     if (plan.is_index && plan.task->has_result) {

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "execution/event_loop.hpp"
 #include "execution/launch_arena.hpp"
-#include "execution/schedule_selector.hpp"
 
 namespace reprise {
 
@@ -15,14 +16,17 @@ class OperationIssuer {
   /// Issues the operations of a fragment that starts at `position`. Blocks while the window is full.
   /// Returns whether they took their rounds from `release.schedule`.
   bool release(const Release& release, std::uint64_t position);
-  /// Call it once for each fragment whose `recording` can be compiled for the workers.
-  bool should_compile(const Recording& recording);
 
  private:
   void release_compiled(const Release& release, std::uint64_t position);
+  bool release_dynamic(const Release& release, std::uint64_t position);
   std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances, const DependenceGraph& links,
                                                  std::size_t operation);
-  void gate_operation(Operation& operation);
+  /// Blocks the following operations until the compiled fragments in flight have finished.
+  void begin_blocked_range();
+  /// Holds the operation back until its message or its futures have arrived. `is_blocked` adds
+  /// Operation::blocking_gate.
+  void gate_operation(Operation& operation, bool is_blocked);
   void open_gate(std::uint64_t index);
 
   ExecutionOptions options_;
@@ -31,7 +35,8 @@ class OperationIssuer {
   Scheduler& scheduler_ = loop_.get_scheduler();
   Messenger& messenger_;
   std::vector<std::uint32_t> entry_distances_;
-  ScheduleSelector selector_{options_.worker_count};
+  bool is_after_compiled_fragment_ = false;
+  std::deque<IndexRange> blocked_ranges_;  ///< Of operations. The last one grows until a compiled fragment follows it.
 };
 
 }  // namespace reprise

@@ -27,7 +27,6 @@ struct ExecutionOptions {
   bool is_checked = false;
   const FiniteCheck* finite_check = nullptr;  ///< Optional.
   std::size_t strip_bytes = 0;
-  bool is_compilation_forced = false;
 };
 
 inline std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
@@ -45,7 +44,8 @@ struct OperationInput {
 struct WorkerScratch {
   std::size_t worker_index = 0;
   bool is_issuer = false;
-  Round round = 0;  ///< Of the current operation.
+  Round round = 0;                     ///< Of the current operation.
+  std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
   std::vector<DynamicView> views;
   std::vector<std::byte> staging;
   std::string bytes;

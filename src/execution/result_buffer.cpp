@@ -44,8 +44,10 @@ void ResultBuffer::complete_futures(std::vector<const char*>& addresses) {
   list.result_buffer = nullptr;
   // The launch record holds one reference. With no other, nothing can read the list.
   if (list.handle_count != 0 || list.reference_count > 1) {
-    for (std::size_t point = 0; point < layout_->value_offsets.size(); ++point)
-      list.add_result(list.position + point, {get_memory() + layout_->value_offsets[point], list.type.size});
+    for (std::size_t index = 0; index < layout_->points.size(); ++index) {
+      list.add_result(list.position + layout_->points[index],
+                      {get_memory() + layout_->value_offsets[index], list.type.size});
+    }
   }
   if (!result_) return;
   (*result_)->value = reduction_.fold_results(addresses);

@@ -46,7 +46,7 @@ class ResultBuffer {
   ResultBuffer& operator=(const ResultBuffer&) = delete;
   ~ResultBuffer();
 
-  /// Makes `result` the reduction of the values, unless they have one already.
+  /// Makes `result` the reduction of the values, unless they have one already. All points must be on this node.
   bool attach_reduction(Reduction reduction, FutureState& result);
   /// For a task of the fragment `fragment_index` that takes the result of attach_reduction().
   const BufferedReduction& add_reader(std::uint64_t fragment_index) {
@@ -56,6 +56,7 @@ class ResultBuffer {
   /// Sets the values of the list and of its reduction. All points must have finished. `addresses` is scratch memory.
   void complete_futures(std::vector<const char*>& addresses);
 
+  [[nodiscard]] bool is_complete() const { return reduction_.is_complete(); }
   [[nodiscard]] char* get_memory() const { return reduction_.memory; }
   [[nodiscard]] std::uint64_t get_fragment_index() const { return reduction_.fragment_index; }
   /// The last fragment that writes or reads the buffer.

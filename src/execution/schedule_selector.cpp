@@ -35,7 +35,7 @@ bool ScheduleSelector::should_compile(Duration now, std::uint64_t retired_count,
     const auto operation_count = static_cast<Duration::rep>(retired_count - start_retired_count_);
     is_compiled_ = was_compiled ? should_stay_compiled(now, operation_count) : should_start_trial(now, operation_count);
   }
-  // A change drains the operations of the other scheduler, so the next interval starts after this fragment.
+  // After a change, the caller waits until the operations of the other scheduler have finished.
   has_started_ = was_compiled == is_compiled_;
   start_time_ = now;
   start_retired_count_ = retired_count;
@@ -49,7 +49,7 @@ bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_
   dynamic_cost_ = dynamic_interval_count_ == 0 ? cost : std::min(dynamic_cost_, cost);
   if (++dynamic_interval_count_ < min_dynamic_interval_count) return false;
   dynamic_interval_count_ = 0;
-  const auto tasks_per_launch = static_cast<Duration::rep>(task_count_ / launch_count_);
+  const auto tasks_per_launch = static_cast<Duration::rep>(task_count_ / std::max<std::uint64_t>(launch_count_, 1));
   const bool has_short_tasks =
       dynamic_cost_ * tasks_per_launch < max_compiled_launch_duration * cost_operation_count ||
       dynamic_cost_ < std::max(max_compiled_task_duration / worker_count_, max_dynamic_overhead) * cost_operation_count;

@@ -59,7 +59,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       chains_(ring_, options.worker_count, options.strip_bytes),
       messages_(window_size_),
       workers_(options.worker_count),
-      schedules_(options.worker_count, runner),
+      schedules_(options, runner, ring_),
       cpu_spreader_(options.worker_count, is_distributed_),
       issued_count_(options.initial_position),
       first_pending_(options.initial_position) {
@@ -223,7 +223,8 @@ inline void Scheduler::run_general_operation(const Operation& operation, Worker&
   if (!operation.plan->is_chained || !chains_.run_chain(operation, worker_index, after_strip))
     runner_.run_operation(operation, get_message(operation.index), worker.scratch);
   if (is_sampled)
-    worker.sample_countdown = sampler_->add_sample(worker_index, *operation.plan, operation.position, start_time);
+    worker.scratch.sample_countdown =
+        sampler_->add_sample(worker_index, *operation.plan, operation.position, start_time);
   if (profiler_ != nullptr) profiler_->record_end(operation.index);
 }
 
@@ -237,14 +238,15 @@ void Scheduler::finish_chain(Operation& task, Worker& worker) {
       if (has_run) next = &successor;
       return has_run;
     });
-    if (next != nullptr) run_general_operation(*next, worker, --worker.sample_countdown == 0 && sampler_);
+    if (next != nullptr) run_general_operation(*next, worker, --worker.scratch.sample_countdown == 0 && sampler_);
   }
 }
 
 template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
-  const bool is_sampled = operation.plan->kind == OperationKind::task && --worker.sample_countdown == 0 && sampler_;
+  const bool is_sampled =
+      operation.plan->kind == OperationKind::task && --worker.scratch.sample_countdown == 0 && sampler_;
   if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
@@ -316,26 +318,70 @@ void Scheduler::publish() {
   }
 }
 
-void Scheduler::add_fragment(const Release& release, LaunchArena& arena, std::uint64_t position) {
-  const std::span<const OperationPlan> plans = release.recording->operations;
-  const OperationPlan& first = plans.front();
-  const std::uint64_t first_operation =
-      add_operation({&first, arena.get_record(first.record_index), position + first.position_offset}, {}, 0).index;
-  issued_count_ = first_operation + plans.size();
-  schedules_.publish_fragment(*release.worker_schedule, arena, first_operation, position);
-  if (sleeping_worker_count_.load() != 0) {
-    for (std::size_t index = 1; index < workers_.size(); ++index) wake_worker(index);
-  }
+void Scheduler::add_fragment(const WorkerSchedule& schedule, LaunchArena& arena, std::uint64_t first_operation,
+                             std::uint64_t position) {
+  issued_count_ = first_operation + schedule.operation_count;
+  schedules_.add_fragment(schedule, arena, first_operation, position);
+  start_fragments();
+  if (!is_running_fragments()) return;
   cpu_spreader_.record_cpu(0);
   const FloatEnvironmentScope scope;
-  schedules_.run_issuer_tasks(max_tasks_between_fragments, workers_[0].scratch);
+  run_fragments(max_tasks_between_fragments);
+}
+
+void Scheduler::start_fragments() {
+  if (!schedules_.start_fragments(first_pending_) || sleeping_worker_count_.load() == 0) return;
+  for (std::size_t index = 1; index < workers_.size(); ++index) wake_worker(index);
+}
+
+std::size_t Scheduler::serve_fragments() {
+  if (!is_distributed_) return 0;
+  std::size_t count = schedules_.complete_lists();
+  schedules_.unblock_transfers([&](std::uint64_t index) {
+    Operation& transfer = get_operation(index);
+    transfer.gate_count -= Operation::blocking_gate;
+    if (transfer.gate_count == 0) transfer_runner_.run_transfer(transfer);
+    ++count;
+  });
+  if (count != 0 && !messenger_.needs_socket_polls()) messenger_.flush();
+  return count;
+}
+
+std::size_t Scheduler::run_fragments(std::size_t limit) {
+  std::size_t served_count = serve_fragments();
+  const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(),
+                                                             [&] { served_count += serve_fragments(); });
+  return served_count + task_count;
 }
 
 void Scheduler::retire_fragments() {
-  const std::uint64_t first_pending = std::exchange(first_pending_, schedules_.retire_fragments(issued_count_));
-  if (first_pending == first_pending_) return;
-  workers_[0].count_operations(first_pending_ - first_pending);
-  sleep_start_time_ = {};
+  if (is_running_fragments()) {
+    const auto [operation_count, task_count] = schedules_.retire_fragments();
+    if (operation_count == 0) return;
+    first_pending_ += operation_count;
+    retired_lane_task_count_ += task_count;
+    sleep_start_time_ = {};
+  }
+  if (schedules_.is_drained() || is_running_fragments()) return;
+  while (first_pending_ != schedules_.get_first_operation() && get_operation(first_pending_).is_finished())
+    ++first_pending_;
+  start_fragments();
+}
+
+void Scheduler::for_each_pending_task(absl::FunctionRef<void(const OperationPlan&, std::uint64_t)> visit) const {
+  const auto visit_ring = [&](std::uint64_t begin, std::uint64_t end) {
+    for (std::uint64_t index = begin; index != end; ++index) {
+      const Operation& operation = ring_[index & ring_mask_];
+      if (!operation.is_finished() && operation.plan->kind == OperationKind::task)
+        visit(*operation.plan, operation.position);
+    }
+  };
+  std::uint64_t begin = first_pending_;
+  schedules_.for_each_fragment([&](std::uint64_t first_operation, std::uint64_t end) {
+    visit_ring(std::exchange(begin, end), first_operation);
+  });
+  visit_ring(begin, issued_count_);
+  schedules_.for_each_pending_task(visit);
 }
 
 void Scheduler::activate(Operation& operation) {
@@ -400,8 +446,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
 std::size_t Scheduler::run_operations(std::size_t limit) {
   if (!is_concurrent_) return run_on_issuer<false>(limit);
   cpu_spreader_.record_cpu(0);
-  return has_compiled_fragments() ? schedules_.run_issuer_tasks(limit, workers_[0].scratch)
-                                  : run_on_issuer<true>(limit);
+  return is_running_fragments() ? run_fragments(limit) : run_on_issuer<true>(limit);
 }
 
 void Scheduler::reorder_tasks() {
@@ -445,16 +490,17 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
 
 bool Scheduler::has_event() const {
   const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
-  return can_retire || has_compiled_fragments() || has_ready_transfers() || has_work() || is_stopping_.load();
+  return can_retire || is_running_fragments() || has_ready_transfers() || has_work() || is_stopping_.load();
 }
 
 bool Scheduler::announce_sleep() {
   if (!is_concurrent_) return !has_event();
-  if (has_compiled_fragments()) {
+  if (is_running_fragments()) {
     const Duration now = get_system_clock().get_time();
     if (sleep_start_time_ == Duration::zero()) sleep_start_time_ = now;
     sleep_between_polls(now - sleep_start_time_);
     schedules_.request_scan();
+    if (is_distributed_) messenger_.poll(Duration::zero());
     return false;
   }
   awaited_operation_.store(first_pending_);
@@ -554,7 +600,7 @@ void Scheduler::record_failure() {
 }
 
 std::uint64_t Scheduler::count_finished_work() const {
-  std::uint64_t total = 0;
+  std::uint64_t total = retired_lane_task_count_;
   for (const Worker& worker : workers_) total += worker.finished_count.load(std::memory_order_relaxed);
   return total;
 }

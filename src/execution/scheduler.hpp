@@ -38,6 +38,8 @@ struct alignas(64) Operation : OperationInput {
   std::uint64_t index = 0;
 
   static constexpr std::uint32_t finished_state = ~std::uint32_t{0};
+  /// Is added to `gate_count` while the operation waits for a compiled fragment, or for a predecessor in one.
+  static constexpr std::uint32_t blocking_gate = std::uint32_t{1} << 31;
   [[nodiscard]] std::span<const std::uint32_t> get_distances() const { return {distances, distance_count}; }
   [[nodiscard]] Round get_round() const { return round.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_finished() const { return state.load(std::memory_order_acquire) == finished_state; }
@@ -48,7 +50,8 @@ struct alignas(64) Operation : OperationInput {
 /// parks the operation on the first unfinished one. The issuing thread is worker 0, makes all calls, and runs all sends
 /// and receives.
 ///
-/// The operations of a compiled fragment go to the ScheduleRunner instead. The two kinds are never in flight together.
+/// The tasks of a compiled fragment go to the ScheduleRunner instead. The two kinds can be in flight together, but each
+/// starts only when the earlier operations of the other have finished.
 class Scheduler {
  public:
   /// `wake_issuer` is called from other threads when the issuing thread has announced that it sleeps.
@@ -93,17 +96,23 @@ class Scheduler {
   }
   void publish();
   [[nodiscard]] bool has_compiled_fragments() const { return !schedules_.is_drained(); }
+  /// Whether the oldest pending operation belongs to a compiled fragment.
+  [[nodiscard]] bool is_running_fragments() const { return schedules_.is_running(); }
   /// Whether a worker has stopped spinning because it competes for its core. Every lane would then wait for it.
   [[nodiscard]] bool has_contention() const { return contended_worker_count_.load(std::memory_order_relaxed) != 0; }
-  [[nodiscard]] bool can_add_fragment() const {
-    return has_compiled_fragments() ? !schedules_.is_full() : is_drained();
-  }
-  /// Publishes a fragment that has a Release::worker_schedule, and runs this thread's ready tasks. Only its first
-  /// operation enters the ring, where it stays unfinished until all of them are retired.
-  void add_fragment(const Release& release, LaunchArena& arena, std::uint64_t position);
+  [[nodiscard]] bool can_add_fragment() const { return !schedules_.is_full(); }
+  /// Leaves the slots before `index` unused. They belong to the tasks of a compiled fragment.
+  void skip_operations(std::uint64_t index) { issued_count_ = index; }
+  /// Adds the compiled fragment from `first_operation` on, and runs this thread's ready tasks. Its first operation and
+  /// its transfers must be in the ring, the latter with Operation::blocking_gate.
+  void add_fragment(const WorkerSchedule& schedule, LaunchArena& arena, std::uint64_t first_operation,
+                    std::uint64_t position);
+  /// Calls `visit` with the plan and the position of each task that has not finished.
+  void for_each_pending_task(absl::FunctionRef<void(const OperationPlan&, std::uint64_t)> visit) const;
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
   [[nodiscard]] bool has_finished_predecessors(const Operation& operation) const {
+    if (operation.gate_count >= Operation::blocking_gate) return false;
     for (const std::uint32_t distance : operation.get_distances()) {
       if (distance > operation.index - first_pending_) break;
       if (!ring_[(operation.index - distance) & ring_mask_].is_finished()) return false;
@@ -131,7 +140,10 @@ class Scheduler {
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
   std::size_t run_operations(std::size_t limit);
   /// Runs the ready sends and receives, and returns their number.
-  std::size_t run_transfers() { return has_ready_transfers() ? run_ready_transfers() : 0; }
+  std::size_t run_transfers() {
+    if (is_running_fragments()) return serve_fragments();
+    return has_ready_transfers() ? run_ready_transfers() : 0;
+  }
   /// Whether an operation can run or retire, or a worker has failed.
   [[nodiscard]] bool has_event() const;
   /// Advances get_first_pending().
@@ -145,7 +157,10 @@ class Scheduler {
   /// The operations that have finished since construction, other than sends and receives.
   [[nodiscard]] std::uint64_t count_finished_work() const;
   /// Starts to time tasks. No operation may have been issued.
-  TaskSampler& create_sampler(Clock& clock) { return sampler_.emplace(clock, workers_.size()); }
+  TaskSampler& create_sampler(Clock& clock) {
+    schedules_.set_sampler(sampler_.emplace(clock, workers_.size()));
+    return *sampler_;
+  }
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
   [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
   /// Returns false, and announces nothing, if there is already a reason to wake. A compiled fragment needs polling, so
@@ -154,7 +169,7 @@ class Scheduler {
   /// The same for the progress thread.
   bool announce_progress_sleep() {
     is_progress_thread_sleeping_.store(true);
-    return !has_ready_transfers();
+    return !has_ready_transfers() && !is_running_fragments();
   }
   void announce_wakeup() {
     workers_[0].is_sleeping.store(0);
@@ -203,7 +218,6 @@ class Scheduler {
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
     alignas(64) std::atomic<std::uint64_t> finished_count = 0;
-    std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
 
@@ -257,6 +271,12 @@ class Scheduler {
   void start_threads();
   void run_worker(std::size_t worker_index);
   void retire_fragments();
+  void start_fragments();
+  /// Runs the ready transfers of compiled fragments, and completes the lists that other nodes need. Returns the number
+  /// of both.
+  std::size_t serve_fragments();
+  /// As run_operations, while is_running_fragments().
+  std::size_t run_fragments(std::size_t limit);
   /// Returns whether the worker should steal next.
   bool wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin);
   /// Returns nothing after `max_worker_spin_duration`, and otherwise as wait_for_work.
@@ -289,7 +309,8 @@ class Scheduler {
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
-  std::optional<std::uint64_t> cached_tile_;  ///< The encoded placement of the last task, if its tile is large.
+  std::uint64_t retired_lane_task_count_ = 0;  ///< Of compiled fragments.
+  std::optional<std::uint64_t> cached_tile_;   ///< The encoded placement of the last task, if its tile is large.
   bool is_ordered_by_tile_ = false;
   Duration sleep_start_time_{};  ///< Zero unless this thread has slept since a compiled fragment was last retired.
   std::vector<std::uint64_t> transfer_batch_;  ///< Empty outside of run_ready_transfers().

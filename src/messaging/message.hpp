@@ -74,6 +74,7 @@ enum class Control : std::uint8_t {
   stop_proposal,
   stop_candidate,
   stop_decision,
+  schedule_choice,
   count
 };
 

@@ -12,7 +12,7 @@ constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
 constexpr std::uint64_t max_linked_trace_period = 256;
 /// Fragments that are tested for an unused recording before a new one is refused.
 constexpr int max_spared_count = 8;
-/// Each change between compiled and other fragments drains the node, which pays only for several of them.
+/// Each change between compiled and other fragments is a barrier on the node, which pays only for several of them.
 constexpr std::uint64_t min_compilable_count = 4;
 
 }  // namespace
@@ -55,11 +55,16 @@ Recording* Replayer::analyze_fragment(Fragment& fragment) {
 
 const WorkerSchedule* Replayer::find_worker_schedule(Recording& recording, bool is_replayed) {
   const Recording* previous = std::exchange(compiled_recording_, nullptr);
+  if (first_operation_ != compiled_operation_end_) previous = nullptr;
   compilable_count_ = is_replayed && compiler_.can_compile(recording) ? compilable_count_ + 1 : 0;
   if (compilable_count_ < min_compilable_count || !options_.should_compile(recording)) return nullptr;
   leave_trace();
   compiled_recording_ = &recording;
-  return &compiler_.get_schedule(recording, previous);
+  compiled_operation_end_ = first_operation_ + recording.operations.size();
+  const std::size_t previous_bytes = recording.schedule_bytes;
+  const WorkerSchedule& schedule = compiler_.get_schedule(recording, previous);
+  recording_bytes_ += recording.schedule_bytes - previous_bytes;
+  return &schedule;
 }
 
 Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint64_t first_operation) {

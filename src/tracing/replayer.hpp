@@ -45,7 +45,6 @@ class Replayer {
   /// the first release of each recording clears Tile::is_saved of the tiles that it writes.
   void prepare_snapshots() {
     apply_deferred_exits();
-    compiled_recording_ = nullptr;
     ++write_version_;
   }
 
@@ -85,8 +84,9 @@ class Replayer {
   ScheduleCompiler compiler_{options_.worker_count, options_.window_size};
   std::uint64_t compilable_count_ = 0;  ///< The latest consecutive fragments that could be compiled.
   /// The recording of the last fragment with operations, if that was compiled and no plan has been freed since. A
-  /// compiled fragment bypasses the histories, because it finishes before any other kind of operation is issued.
+  /// compiled fragment bypasses the histories, because it finishes before any later operation of another kind starts.
   const Recording* compiled_recording_ = nullptr;
+  std::uint64_t compiled_operation_end_ = 0;  ///< Follows the last operation of `compiled_recording_`.
   std::size_t recording_bytes_ = 0;
   std::size_t link_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;

@@ -5,8 +5,10 @@
 #include <thread>
 
 #include "runtime/memory_checkpoints.hpp"
+#include "runtime/ring.hpp"
 #include "runtime/script.hpp"
 #include "runtime/seeds.hpp"
+#include "support/random_tile_maps.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -86,6 +88,16 @@ TEST(CompiledSchedule, FoldsReductionsInPointOrder) {
   }
 }
 
+TEST(CompiledSchedule, ExchangesHalosAndReductionsBetweenNodes) {
+  for (const std::size_t tile_count : {2, 7, 40}) {
+    ClusterConfig config = create_compiled_config(2, tile_count == 7);
+    config.options.node_count = 3;
+    config.options.is_placement_static = true;
+    const ClusterResult result = check_against_sequential(config, Solver{.tile_count = tile_count});
+    EXPECT_GT(2 * count_compiled(result), result.count_replayed()) << tile_count << " tiles";
+  }
+}
+
 TEST(CompiledSchedule, SavesFuturesThatWorkersHaveFolded) {
   for (const std::size_t checkpoint_step : {72, 73, 75}) {
     const Solver program{.checkpoint_step = checkpoint_step};
@@ -131,6 +143,32 @@ TEST(CompiledSchedule, FinishesWhileTheProgramIsOutsideTheRuntime) {
   }
 }
 
+// Node 0 cannot finish its compiled fragments before node 1 continues, and that waits until node 0 has issued others.
+TEST(CompiledSchedule, IssuesOtherFragmentsWhileAPeerIsOutsideTheRuntime) {
+  ClusterConfig config = create_compiled_config(2);
+  config.options.node_count = 2;
+  config.options.mean_fragment_length = 2;
+  config.options.is_placement_static = true;
+  std::atomic<bool> has_issued_all = false;
+  const Program program = [&](Node& node) {
+    const Ring ring(node, 4);
+    ring.issue_steps(20);
+    node.observe(node.runtime.wait(ring.issue_sum()));
+    if (node.index == 1) has_issued_all.wait(false);
+    ring.issue_steps(4);
+    const Ring new_ring(node, 2);
+    new_ring.issue_steps(1);
+    const auto sum = ring.issue_sum();
+    node.runtime.flush_launches();
+    has_issued_all = true;
+    has_issued_all.notify_all();
+    node.observe(node.runtime.wait(sum));
+  };
+  const ClusterResult result = run_cluster(config, program);
+  expect_equal_results(run_cluster(create_sequential_config(), program), result);
+  EXPECT_GT(result.nodes[0].report.tasks_compiled, 0U);
+}
+
 TEST(CompiledSchedule, ReportsAFailedTask) {
   const ClusterResult result =
       run_cluster(create_compiled_config(3), [](Node& node) { issue_counted_steps(node.runtime, 6, 100, 80); });
@@ -159,6 +197,38 @@ TEST(CompiledSchedule, RandomProgramsEqualSequential) {
   });
   EXPECT_GT(compiled_count, 0U);
   RecordProperty("compiled_task_count", std::to_string(compiled_count));
+}
+
+TEST(CompiledSchedule, RandomProgramsEqualSequentialOnSeveralNodes) {
+  std::uint64_t compiled_count = 0;
+  std::uint64_t migration_count = 0;
+  check_seeds(16, [&](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    config.options.node_count = 2 + seed % 3;
+    config.options.worker_count = 2 + seed % 2;
+    config.options.may_spin = false;
+    config.options.mean_fragment_length = 1U << (seed / 3 % 3);
+    if (seed % 7 == 3) config.options.window_size = 32;
+    if (seed % 7 == 5) config.options.trace_cache_bytes = 64 << 10;
+    ScriptProfile profile{.max_body_length = 12, .min_iteration_count = 30, .mutation_interval = 12};
+    for (int index = 0; index < 3; ++index) profile.injected_kinds.push_back(Kind::checkpoint);
+    const Script script = generate_script(seed, profile);
+    std::vector<std::uint32_t> tile_counts;
+    for (const Layout::Tiling& tiling : script.layout.tilings) tile_counts.push_back(tiling.tile_sizes.size());
+    config.configure_node = [&](NodeContext& context) {
+      context.options.is_compilation_forced = context.options.node_index != seed % 8;
+      if (seed % 2 == 0) context.choose_tile_map = create_random_placement(seed, tile_counts, 2);
+    };
+    const Program program = [&](Node& node) { run_script(script, node); };
+    const ClusterResult result = MemoryCheckpointStore().run(config, program);
+    expect_equal_results(run_cluster(create_sequential_config(), program), result);
+    compiled_count += count_compiled(result);
+    migration_count += result.nodes[0].report.migrations.count;
+  });
+  EXPECT_GT(compiled_count, 0U);
+  EXPECT_GT(migration_count, 0U);
+  RecordProperty("compiled_task_count", std::to_string(compiled_count));
+  RecordProperty("migration_count", std::to_string(migration_count));
 }
 
 }  // namespace
