@@ -151,6 +151,7 @@ class Registry {
   }
   /// In creation order.
   [[nodiscard]] std::vector<Handle> list_live_fields() const;
+  [[nodiscard]] std::uint64_t get_created_field_count() const { return created_field_count_; }
   [[nodiscard]] std::uint64_t get_live_digest() const {
     return detail::mix_hash(field_handles_.get_live_digest(), subset_handles_.get_live_digest());
   }

@@ -26,7 +26,9 @@ class Engine {
   /// Starts a collective at the latest boundary.
   void start_collective(Collectives::Request&& request) { collectives_.start(mark_, std::move(request)); }
   bool start_if_critical(Reduction reduction, std::span<detail::FutureHeader* const> futures, FutureState& result) {
-    return collectives_.start_if_critical(mark_, reduction, futures, result);
+    return collectives_.start_if_critical(mark_, reduction, futures, result, [&] {
+      return collective_tuner_.may_omit_empty_nodes(futures, mark_.position);
+    });
   }
   /// Call it after a wait of the program. It may block until all nodes are there.
   void tune_collectives() { collective_tuner_.tune_if_due(mark_); }
@@ -75,8 +77,9 @@ class Engine {
   Messenger messenger_;
   Executor executor_;
   Collectives collectives_;
-  CollectiveTuner collective_tuner_{stream_.layout, stream_.context.options.may_spin, messenger_, executor_,
-                                    collectives_};
+  CollectiveTuner collective_tuner_{
+      stream_.layout, stream_.context.options.may_spin, stream_.registry, stream_.tile_map, messenger_, executor_,
+      collectives_};
   DivergenceDetector divergence_detector_;
   ScheduleCoordinator schedule_coordinator_{stream_.context.options, executor_, messenger_, get_control_tree()};
   std::uint64_t open_confirmation_count_ = 0;

@@ -20,7 +20,8 @@ constexpr std::uint64_t message_tag = make_tag(MessageKind::gather);
 
 AllReducer::AllReducer(NodeLayout layout, Messenger& messenger, ExecutionState& execution)
     : layout_(layout), messenger_(messenger), execution_(execution) {
-  set_pattern(choose_reduction_pattern(layout, {}));
+  const ReductionPattern pattern = choose_reduction_pattern(layout, {});
+  set_patterns(pattern, pattern);
   messenger_.set_control_handler(
       Control::reduction, [this](std::uint32_t source, std::string_view payload) { receive_message(source, payload); });
 }
@@ -35,7 +36,7 @@ AllReducer::State& AllReducer::open_state(std::size_t index, std::uint32_t sourc
     state->mark = mark;
     state->mark_source = source;
     state->stage = no_stage;
-    state->has_result = false;
+    state->has_sent = state->has_result = false;
   } else if (state->mark.digest != mark.digest) {
     throw_divergence(state->mark_source, source, std::min(state->mark.position, mark.position) - 1);
   }
@@ -43,11 +44,12 @@ AllReducer::State& AllReducer::open_state(std::size_t index, std::uint32_t sourc
 }
 
 void AllReducer::start_reduction(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
-                                 FutureState& result) {
+                                 FutureState& result, bool may_omit_empty_nodes) {
   const auto has_room = [this] { return started_count_ - first_open_ < max_open_count; };
   if (!has_room()) execution_.block_until(has_room);
   State& state = open_state(started_count_++ % states_.size(), layout_.node_index, mark);
-  state.pattern = pattern_;
+  const auto& pattern = patterns_[may_omit_empty_nodes && started_count_ % full_reduction_interval != 0 ? 1 : 0];
+  if (state.pattern != pattern) state.pattern = pattern;
   state.reduction = reduction;
   state.environment = get_float_environment();
   state.value_count = 0;
@@ -84,6 +86,7 @@ void AllReducer::complete_input(State& state) {
 
 void AllReducer::send_stage(State& state, const ReductionStage& stage) {
   const std::size_t value_offset = sizeof(Header) + sizeof(Ordinal);
+  state.has_sent = true;
   if (stage.has_result) {
     if (!std::exchange(state.has_result, true))
       state.message.replace(sizeof(Header), std::string::npos, fold_records(state));
@@ -106,6 +109,10 @@ void AllReducer::run_stages(State& state, std::uint16_t first_stage) {
     const ReductionStage& stage = (*state.pattern)[state.stage];
     if (!stage.destinations.empty()) send_stage(state, stage);
     if (stage.has_result && !stage.sources.empty()) {
+      if (!state.has_sent && state.message.size() != sizeof(Header)) {
+        throw Error(fmt::format("internal error: the reduction at stream position {} omits the values of node {}",
+                                state.mark.position - 1, layout_.node_index));
+      }
       state.message.resize(sizeof(Header));
       state.has_result = true;
     }

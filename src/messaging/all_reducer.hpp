@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -28,12 +27,16 @@ class AllReducer {
   AllReducer(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
 
   /// Starts to reduce `futures`, whose type has a fixed size, into `result`. `mark` is the latest boundary.
-  /// Blocks if too many reductions are open.
+  /// Blocks if too many reductions are open. If `may_omit_empty_nodes`, which must be equal on all nodes, the
+  /// MachineTraits::empty_nodes have none of the values, and the others need not wait for them.
   void start_reduction(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
-                       FutureState& result);
+                       FutureState& result, bool may_omit_empty_nodes = false);
 
   /// For later reductions. All nodes must call it at the same position.
-  void set_pattern(ReductionPattern pattern) { pattern_ = &patterns_.emplace_back(std::move(pattern)); }
+  void set_patterns(ReductionPattern full_pattern, ReductionPattern pattern_without_empty_nodes) {
+    patterns_ = {std::make_shared<ReductionPattern>(std::move(full_pattern)),
+                 std::make_shared<ReductionPattern>(std::move(pattern_without_empty_nodes))};
+  }
 
   [[nodiscard]] bool is_idle() const { return first_open_ == started_count_; }
   /// The position of the oldest open reduction, or no_position.
@@ -45,6 +48,8 @@ class AllReducer {
 
  private:
   static constexpr std::size_t max_open_count = 256;
+  /// One in this many reductions omits no node, which bounds the lag of the empty ones.
+  static constexpr std::size_t full_reduction_interval = 128;
   static constexpr std::uint16_t no_stage = max_stage_count;
 
   /// The index of a value among those of its reduction. A *record* is an Ordinal followed by the value.
@@ -66,7 +71,7 @@ class AllReducer {
     std::uint32_t mark_source = 0;  ///< The first node that was heard of, which may be this one.
 
     // Set when this node starts the reduction.
-    const ReductionPattern* pattern = nullptr;
+    std::shared_ptr<const ReductionPattern> pattern;
     Reduction reduction = Reduction::sum;
     FloatEnvironment environment{};
     Ordinal value_count = 0;
@@ -76,6 +81,7 @@ class AllReducer {
 
     std::uint16_t stage = no_stage;  ///< The one whose messages this node has sent last.
     std::string message;
+    bool has_sent = false;
     bool has_result = false;                         ///< `message` holds the result instead of records.
     std::array<Arrivals, max_stage_count> arrivals;  ///< By stage.
   };
@@ -93,11 +99,10 @@ class AllReducer {
   NodeLayout layout_;
   Messenger& messenger_;
   ExecutionState& execution_;
-  std::list<ReductionPattern> patterns_;  ///< Open reductions may use earlier ones.
-  const ReductionPattern* pattern_ = nullptr;
-  /// By the number of the reduction, modulo the size. Another node cannot finish a reduction that this one has not
-  /// started, so it is at most max_open_count ahead.
-  std::array<std::unique_ptr<State>, 2 * max_open_count> states_;
+  std::array<std::shared_ptr<const ReductionPattern>, 2> patterns_;  ///< With the empty nodes, and without.
+  /// By the number of the reduction, modulo the size. Another node cannot finish a full reduction that this one has not
+  /// started, so it is at most `max_open_count + full_reduction_interval` ahead.
+  std::array<std::unique_ptr<State>, 4 * max_open_count> states_;
   std::vector<std::unique_ptr<State>> free_states_;
   std::uint64_t started_count_ = 0;
   std::uint64_t first_open_ = 0;

@@ -7,7 +7,7 @@ namespace {
 
 using Nodes = std::vector<std::uint32_t>;
 
-enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2, silent_flag = 4 };
+enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2 };
 
 /// The nodes that get at least a quarter as many messages as the one that gets most.
 Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
@@ -34,22 +34,54 @@ std::string combine_reports(const std::string& entries) {
 
 MachineTraits parse_traits(std::string_view flags) {
   MachineTraits traits{.are_all_spinning = true};
-  for (std::uint32_t node = 0; node < flags.size(); ++node) {
-    traits.are_all_spinning &= (flags[node] & spinning_flag) != 0;
-    traits.has_high_latency |= (flags[node] & high_latency_flag) != 0;
-    if ((flags[node] & silent_flag) != 0) traits.silent_nodes.push_back(node);
+  for (const char node_flags : flags) {
+    traits.are_all_spinning &= (node_flags & spinning_flag) != 0;
+    traits.has_high_latency |= (node_flags & high_latency_flag) != 0;
   }
   return traits;
 }
 
 }  // namespace
 
+bool CollectiveTuner::may_omit_empty_nodes(std::span<detail::FutureHeader* const> futures, std::uint64_t position) {
+  const std::pair version(tile_map_.get_version(), registry_.get_created_field_count());
+  if (std::exchange(placement_version_, version) != version) {
+    placement_position_ = position;
+    find_empty_nodes();
+  }
+  if (traits_.empty_nodes.empty()) return false;
+  return std::ranges::all_of(futures, [this](detail::FutureHeader* header) {
+    const FutureState& future = get_state(header);
+    // A point runs at the home of a field's tile. If it accesses none, its index is a tile of the point count.
+    return future.is_list ? future.position >= placement_position_ && tile_counts_.contains(future.point_count)
+                          : !std::ranges::binary_search(traits_.empty_nodes, future.owner);
+  });
+}
+
+void CollectiveTuner::find_empty_nodes() {
+  std::set<std::uint64_t> tile_counts;
+  for (const Handle handle : registry_.list_live_fields())
+    tile_counts.insert(registry_.get_field(registry_.find_field_key(handle)).get_tile_count());
+  // Without fields, all launches use all nodes.
+  std::vector<bool> has_tiles(layout_.node_count, tile_counts.empty());
+  for (const std::uint64_t tile_count : tile_counts) {
+    for (const std::uint32_t home : tile_map_.get_homes(tile_count)) has_tiles[home] = true;
+  }
+  tile_counts_ = std::move(tile_counts);
+  Nodes empty_nodes;
+  for (std::uint32_t node = 1; node < layout_.node_count; ++node) {
+    if (!has_tiles[node]) empty_nodes.push_back(node);
+  }
+  if (empty_nodes == traits_.empty_nodes) return;
+  traits_.empty_nodes = std::move(empty_nodes);
+  collectives_.choose_critical_patterns(traits_);
+}
+
 void CollectiveTuner::tune_collectives(StreamMark mark) {
   next_call_count_ = collectives_.get_call_count() * growth_factor;
   Nodes report = list_frequent_peers(messenger_.take_transfer_counts());
   const bool has_high_latency = messenger_.measure_high_round_trip_time().has_value();
-  report.push_back((may_spin_ ? spinning_flag : 0) | (has_high_latency ? high_latency_flag : 0) |
-                   (report.empty() ? silent_flag : 0));
+  report.push_back((may_spin_ ? spinning_flag : 0) | (has_high_latency ? high_latency_flag : 0));
   std::string entry;
   append_entry(entry, layout_.node_index, view_elements(report));
   std::string choice;
@@ -60,8 +92,9 @@ void CollectiveTuner::tune_collectives(StreamMark mark) {
   execution_.block_until([&choice] { return !choice.empty(); });
   messenger_.flush();
   const std::size_t parent_bytes = layout_.node_count * sizeof(std::uint32_t);
-  const MachineTraits traits = parse_traits(std::string_view(choice).substr(parent_bytes));
-  collectives_.set_critical_pattern(choose_reduction_pattern(layout_, traits));
+  MachineTraits traits = parse_traits(std::string_view(choice).substr(parent_bytes));
+  traits.empty_nodes = std::move(traits_.empty_nodes);
+  collectives_.choose_critical_patterns(traits_ = std::move(traits));
   collectives_.set_tree(detail::decode_result<Nodes>(std::string_view(choice).substr(0, parent_bytes)));
 }
 

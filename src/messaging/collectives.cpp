@@ -38,7 +38,8 @@ Deadline Collectives::get_deadline(const Request& request, bool is_last_hop) con
 }
 
 bool Collectives::start_if_critical(StreamMark mark, Reduction reduction,
-                                    std::span<detail::FutureHeader* const> futures, FutureState& result) {
+                                    std::span<detail::FutureHeader* const> futures, FutureState& result,
+                                    absl::FunctionRef<bool()> may_omit_empty_nodes) {
   // A list is the only future of its reduction.
   const std::size_t value_count = reduction == Reduction::sum ? futures.size() * get_state(futures[0]).point_count : 1;
   const std::size_t total_bytes = value_count * result.type.size;
@@ -49,7 +50,7 @@ bool Collectives::start_if_critical(StreamMark mark, Reduction reduction,
   recent_results_[recent_result_count_++ % recent_results_.size()].emplace(result);
   if (2 * critical_count < recent_results_.size()) return false;
   ++call_count_;
-  all_reducer_.start_reduction(mark, reduction, futures, result);
+  all_reducer_.start_reduction(mark, reduction, futures, result, may_omit_empty_nodes());
   return true;
 }
 

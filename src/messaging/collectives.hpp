@@ -38,14 +38,17 @@ class Collectives {
   /// `mark` is the latest boundary. Blocks if too many collectives are open.
   void start(StreamMark mark, Request&& request);
   /// Starts the reduction in the AllReducer if it suits that, and if the previous ones predict that the next launch or
-  /// call needs `result`. Otherwise it returns false, and the reduction needs start().
+  /// call needs `result`. Otherwise it returns false, and the reduction needs start(). See AllReducer::start_reduction.
   bool start_if_critical(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
-                         FutureState& result);
+                         FutureState& result, absl::FunctionRef<bool()> may_omit_empty_nodes);
   // All nodes must call these two at the same position.
   void set_tree(std::span<const std::uint32_t> parents) {
     tree_ = std::make_shared<NodeTree>(layout_.node_index, parents);
   }
-  void set_critical_pattern(ReductionPattern pattern) { all_reducer_.set_pattern(std::move(pattern)); }
+  void choose_critical_patterns(const MachineTraits& traits) {
+    all_reducer_.set_patterns(choose_reduction_pattern(layout_, traits),
+                              choose_reduction_pattern(layout_, traits, true));
+  }
 
   /// The collectives that the program has started. Equal on all nodes.
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }

@@ -1,6 +1,7 @@
 #include "messaging/reduction_pattern.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "messaging/node_tree.hpp"
 
@@ -12,18 +13,41 @@ namespace {
 constexpr std::uint32_t max_sleeping_node_count = 4;
 constexpr std::uint32_t max_spinning_node_count = 256;
 
-/// Parents for groups of consecutive nodes. A group's parent handles a frame for each member and for each group, so
-/// both counts are the square root of `node_count`.
-std::vector<std::uint32_t> choose_group_parents(std::uint32_t node_count, std::span<const std::uint32_t> silent_nodes) {
-  std::uint32_t group_size = 1;
-  while (group_size * group_size < node_count) ++group_size;
+std::uint32_t compute_square_root_ceiling(std::size_t value) {
+  std::uint32_t root = 1;
+  while (std::size_t{root} * root < value) ++root;
+  return root;
+}
+
+/// Trees over `node_count` nodes that all have values.
+std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high_latency) {
   std::vector<std::uint32_t> parents(node_count);
-  for (std::uint32_t first = group_size; first < node_count; first += group_size) {
-    const std::uint32_t end = std::min(first + group_size, node_count);
-    std::uint32_t parent = first;
-    while (parent + 1 < end && std::ranges::binary_search(silent_nodes, parent)) ++parent;
-    for (std::uint32_t node = first; node < end; ++node) parents[node] = node == parent ? 0 : parent;
+  if (node_count <= max_fan_out * max_fan_out) {
+    // A group's root handles a frame for each member and for each group, so both counts are about equal.
+    std::uint32_t group_size =
+        has_high_latency && node_count <= max_fan_out ? 1 : compute_square_root_ceiling(node_count);
+    for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = node - node % group_size;
+    return parents;
   }
+  parents = choose_parents(std::vector<std::vector<std::uint32_t>>(node_count));
+  // The children of node 0 become roots, which saves a hop.
+  for (std::uint32_t node = 1; node < node_count; ++node) parents[node] = parents[node] == 0 ? node : parents[node];
+  return parents;
+}
+
+/// The empty nodes form one subtree of node 0, of at most three levels. They are often the slowest machines.
+std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const MachineTraits& traits) {
+  const std::vector<std::uint32_t>& empty_nodes = traits.empty_nodes;
+  std::vector<std::uint32_t> other_nodes;
+  for (std::uint32_t node = 0; node < node_count; ++node) {
+    if (!std::ranges::binary_search(empty_nodes, node)) other_nodes.push_back(node);
+  }
+  const std::vector<std::uint32_t> forest = choose_forest(other_nodes.size(), traits.has_high_latency);
+  std::vector<std::uint32_t> parents(node_count);
+  for (std::size_t index = 0; index < forest.size(); ++index) parents[other_nodes[index]] = other_nodes[forest[index]];
+  const std::uint32_t fan_out = compute_square_root_ceiling(empty_nodes.size());
+  for (std::size_t index = 1; index < empty_nodes.size(); ++index)
+    parents[empty_nodes[index]] = empty_nodes[(index - 1) / fan_out];
   return parents;
 }
 
@@ -48,12 +72,10 @@ ReductionPattern create_exchange_pattern(NodeLayout layout, std::uint32_t radix)
 }
 
 ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const std::uint32_t> parents) {
-  std::vector<bool> is_top(parents.size());
-  is_top[0] = true;
-  for (const std::uint32_t parent : parents) is_top[parent] = parents[parent] == 0;
+  const auto is_root = [&](std::uint32_t node) { return parents[node] == node; };
   const auto get_depth = [&](std::uint32_t node) {
     std::size_t depth = 0;
-    for (; !is_top[node]; node = parents[node]) ++depth;
+    for (; !is_root(node); node = parents[node]) ++depth;
     return depth;
   };
   std::size_t height = 0;
@@ -68,7 +90,7 @@ ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const s
   // Each node starts with its successor, so that no receiver is the last of all senders.
   for (std::uint32_t offset = 1; offset < parents.size(); ++offset) {
     const auto node = static_cast<std::uint32_t>((node_index + offset) % parents.size());
-    if (is_top[node] ? depth != 0 : parents[node] != node_index) continue;
+    if (is_root(node) ? depth != 0 : parents[node] != node_index) continue;
     const std::size_t node_depth = get_depth(node);
     pattern[height - node_depth].sources.push_back(node);
     pattern[height + node_depth].destinations.push_back(node);
@@ -76,20 +98,19 @@ ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const s
   return pattern;
 }
 
-ReductionPattern choose_reduction_pattern(NodeLayout layout, const MachineTraits& traits) {
-  const auto [node, node_count] = layout;
-  if (traits.has_high_latency && node_count <= max_fan_out) return create_exchange_pattern(layout, node_count);
-  const bool are_hops_cheap = traits.are_all_spinning && !traits.has_high_latency;
-  if (node_count <= (are_hops_cheap ? max_spinning_node_count : max_sleeping_node_count))
+ReductionPattern choose_reduction_pattern(NodeLayout layout, const MachineTraits& traits,
+                                          bool are_empty_nodes_omitted) {
+  if (!traits.has_high_latency &&
+      layout.node_count <= (traits.are_all_spinning ? max_spinning_node_count : max_sleeping_node_count))
     return create_exchange_pattern(layout, 2);
-  if (node_count <= max_fan_out * max_fan_out)
-    return create_tree_pattern(node, choose_group_parents(node_count, traits.silent_nodes));
-  // choose_parents puts nodes without peers at the bottom. A node is never its own neighbour.
-  std::vector<std::vector<std::uint32_t>> peers(node_count);
-  for (std::uint32_t index = 0; index < node_count; ++index) {
-    if (!std::ranges::binary_search(traits.silent_nodes, index)) peers[index] = {index};
+  ReductionPattern pattern = create_tree_pattern(layout.node_index, choose_all_parents(layout.node_count, traits));
+  const auto is_empty = [&](std::uint32_t node) { return std::ranges::binary_search(traits.empty_nodes, node); };
+  for (ReductionStage& stage : pattern) {
+    if (!are_empty_nodes_omitted || stage.has_result) continue;
+    std::erase_if(stage.sources, is_empty);
+    if (is_empty(layout.node_index)) stage.destinations.clear();
   }
-  return create_tree_pattern(node, choose_parents(peers));
+  return pattern;
 }
 
 }  // namespace reprise

@@ -21,19 +21,22 @@ using ReductionPattern = std::vector<ReductionStage>;
 /// Each stage multiplies the values that a node has by `radix`, with `radix - 1` messages.
 ReductionPattern create_exchange_pattern(NodeLayout layout, std::uint32_t radix);
 
-/// The values go up the tree of `parents`. Node 0 and those of its children that have children exchange them in one
-/// stage, which saves a hop, and each sends the result down.
+/// The values go up the trees of `parents`, in which a root is its own parent. The roots exchange them in one stage,
+/// and each sends the result down.
 ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const std::uint32_t> parents);
 
 /// What all nodes know about the machines.
 struct MachineTraits {
   bool are_all_spinning = false;
   bool has_high_latency = false;  ///< On some link, a hop takes longer than sending a frame to each of several peers.
-  /// The nodes that send no data, in ascending order. The balancer takes all tiles from a slow machine.
-  std::vector<std::uint32_t> silent_nodes{};
+  /// The nodes that have no tiles, in ascending order. Node 0 is never among them.
+  std::vector<std::uint32_t> empty_nodes{};
 };
 
-/// The pattern that takes the least time. journal/reduction-patterns.md has the measurements.
-ReductionPattern choose_reduction_pattern(NodeLayout layout, const MachineTraits& traits);
+/// The pattern that takes the least time. journal/reduction-patterns.md has the measurements. If
+/// `are_empty_nodes_omitted`, no node waits for a message from one of MachineTraits::empty_nodes, so those must have no
+/// values.
+ReductionPattern choose_reduction_pattern(NodeLayout layout, const MachineTraits& traits,
+                                          bool are_empty_nodes_omitted = false);
 
 }  // namespace reprise

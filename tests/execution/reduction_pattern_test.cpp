@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <latch>
 #include <numeric>
 #include <random>
 #include <set>
@@ -39,10 +40,11 @@ DynamicFuture create_future(std::uint32_t owner) {
 
 /// A reduction of futures with random owners, whose sum depends on the order. Every node must use the same seed.
 struct RandomReduction {
-  RandomReduction(std::mt19937& generator, std::uint32_t node_count) : values(1 + generator() % (2 * node_count)) {
+  /// The owners are the first `owner_count` nodes.
+  RandomReduction(std::mt19937& generator, std::uint32_t owner_count) : values(1 + generator() % (2 * owner_count)) {
     for (double& value : values) {
       value = std::lognormal_distribution(0.0, 5.0)(generator);
-      inputs.push_back(create_future(generator() % node_count));
+      inputs.push_back(create_future(generator() % owner_count));
     }
   }
   void set_inputs(std::uint32_t node_index) const {
@@ -51,11 +53,12 @@ struct RandomReduction {
       if (input.owner == node_index) input.add_result(0, view_bytes(values[index]));
     }
   }
-  void start_reduction(AllReducer& reducer, StreamMark mark, Reduction reduction) {
+  void start_reduction(AllReducer& reducer, StreamMark mark, Reduction reduction, bool may_omit_empty_nodes = false) {
     expected = reduction == Reduction::sum   ? std::accumulate(values.begin(), values.end(), 0.0)
                : reduction == Reduction::min ? std::ranges::min(values)
                                              : std::ranges::max(values);
-    reducer.start_reduction(mark, reduction, detail::get_headers(inputs), get_state(result.get_header()));
+    reducer.start_reduction(mark, reduction, detail::get_headers(inputs), get_state(result.get_header()),
+                            may_omit_empty_nodes);
   }
 
   std::vector<double> values;
@@ -64,15 +67,23 @@ struct RandomReduction {
   double expected = 0;
 };
 
+/// Every third node.
+std::vector<std::uint32_t> list_empty_nodes(std::uint32_t node_count) {
+  std::vector<std::uint32_t> nodes;
+  for (std::uint32_t node = 1; node < node_count; node += 3) nodes.push_back(node);
+  return nodes;
+}
+
 /// Batches of reductions are open at once, and their inputs become ready in another order on each node. The pattern
 /// changes while they are open.
 void check_random_reductions(Transport& transport, NodeLayout layout) {
   MessagingNode node(transport, layout);
   std::vector<std::uint32_t> ternary_parents(layout.node_count);
   for (std::uint32_t index = 1; index < layout.node_count; ++index) ternary_parents[index] = (index - 1) / 3;
-  const std::array patterns{create_exchange_pattern(layout, 2), create_exchange_pattern(layout, 3),
-                            choose_reduction_pattern(layout, {.has_high_latency = true, .silent_nodes = {5, 6, 7}}),
-                            create_tree_pattern(layout.node_index, ternary_parents)};
+  const std::array patterns{
+      create_exchange_pattern(layout, 2), create_exchange_pattern(layout, 3),
+      choose_reduction_pattern(layout, {.has_high_latency = true, .empty_nodes = list_empty_nodes(layout.node_count)}),
+      create_tree_pattern(layout.node_index, ternary_parents)};
   std::mt19937 generator(layout.node_count);
   std::mt19937 local_generator(layout.node_index);
   std::uint64_t position = 0;
@@ -80,7 +91,8 @@ void check_random_reductions(Transport& transport, NodeLayout layout) {
     std::vector<RandomReduction> batch;
     while (batch.size() < batch_size) {
       ++position;
-      if (position % 7 == 0) node.reducer.set_pattern(patterns[position / 7 % patterns.size()]);
+      const ReductionPattern& pattern = patterns[position / 7 % patterns.size()];
+      if (position % 7 == 0) node.reducer.set_patterns(pattern, pattern);
       batch.emplace_back(generator, layout.node_count)
           .start_reduction(node.reducer, {position, 7 * position}, static_cast<Reduction>(position % 3));
     }
@@ -101,6 +113,43 @@ TEST(ReductionPattern, FoldsEachValueOnceInProgramOrder) {
     threads.reserve(node_count);
     for (std::uint32_t node = 0; node < node_count; ++node)
       threads.emplace_back(check_random_reductions, std::ref(*transports[node]), NodeLayout{node, node_count});
+  }
+}
+
+/// The nodes from `owner_count` on are empty, and start only when the others have finished 100 reductions. Then those
+/// run as far ahead as they can.
+void check_lagging_empty_nodes(Transport& transport, NodeLayout layout, std::uint32_t owner_count, std::latch& lead) {
+  MessagingNode node(transport, layout);
+  MachineTraits traits{.has_high_latency = true};
+  for (std::uint32_t index = owner_count; index < layout.node_count; ++index) traits.empty_nodes.push_back(index);
+  node.reducer.set_patterns(choose_reduction_pattern(layout, traits), choose_reduction_pattern(layout, traits, true));
+  const bool is_empty = layout.node_index >= owner_count;
+  if (is_empty) lead.wait();
+  std::mt19937 generator(owner_count);
+  std::vector<RandomReduction> reductions;
+  for (std::uint64_t position = 1; position <= 1100; ++position) {
+    RandomReduction& reduction = reductions.emplace_back(generator, owner_count);
+    reduction.set_inputs(layout.node_index);
+    reduction.start_reduction(node.reducer, {position, 7 * position}, static_cast<Reduction>(position % 3), true);
+    if (position != 100 || is_empty) continue;
+    node.block_until([&] { return node.reducer.is_idle(); });
+    lead.count_down();
+  }
+  node.block_until([&] { return node.reducer.is_idle(); });
+  for (const RandomReduction& reduction : reductions)
+    EXPECT_EQ(parse_payload<double>(get_state(reduction.result.get_header()).value), reduction.expected);
+}
+
+TEST(ReductionPattern, DoesNotWaitForEmptyNodes) {
+  for (const auto& [node_count, owner_count] : {std::pair(2U, 1U), {12, 3}, {24, 18}}) {
+    const auto transports = create_memory_transports(node_count, {std::chrono::microseconds(100), node_count});
+    std::latch lead(owner_count);
+    std::vector<std::jthread> threads;
+    threads.reserve(node_count);
+    for (std::uint32_t node = 0; node < node_count; ++node) {
+      threads.emplace_back(check_lagging_empty_nodes, std::ref(*transports[node]), NodeLayout{node, node_count},
+                           owner_count, std::ref(lead));
+    }
   }
 }
 
@@ -140,12 +189,15 @@ TEST(ReductionPattern, HasFewerHopsOnANetworkOfHighLatency) {
     EXPECT_EQ(count_hops_and_messages(node_count, slow).first, 3U) << node_count << " nodes";
 }
 
-TEST(ReductionPattern, LetsNoSilentNodeForwardValues) {
+TEST(ReductionPattern, LetsEmptyNodesForwardOnlyAmongThemselves) {
   for (const std::uint32_t node_count : {64, 800}) {
-    const MachineTraits traits{.silent_nodes = {1, 8, 9}};
-    for (const std::uint32_t node : traits.silent_nodes) {
-      for (const ReductionStage& stage : choose_reduction_pattern({node, node_count}, traits))
-        EXPECT_TRUE(stage.has_result ? stage.destinations.empty() : stage.sources.empty()) << "node " << node;
+    const MachineTraits traits{.empty_nodes = list_empty_nodes(node_count)};
+    EXPECT_LE(count_hops_and_messages(node_count, traits).first, 7U);
+    for (const std::uint32_t node : traits.empty_nodes) {
+      for (const ReductionStage& stage : choose_reduction_pattern({node, node_count}, traits)) {
+        for (const std::uint32_t child : stage.has_result ? stage.destinations : stage.sources)
+          EXPECT_TRUE(std::ranges::binary_search(traits.empty_nodes, child)) << "node " << node;
+      }
     }
   }
 }
@@ -210,6 +262,51 @@ TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBitsUnderMigrations
       return std::optional(std::move(map));
     };
   });
+}
+
+double measure_point(PointIndex point) { return 1 / (3.0 + static_cast<double>(point.value)); }
+
+/// Reductions of 7 tiles, between which empty nodes get values in each possible way.
+void reduce_values_of_empty_nodes(Node& node) {
+  Runtime& runtime = node.runtime;
+  const Ring ring(node, 7);
+  const auto launch_points = [&](const Ring& source) {
+    return runtime.launch_index<measure_tile>(source.tiles.get_tile_count(), source.fields[0][source.tiles],
+                                              node.create_id());
+  };
+  for (int step = 0; step < 60; ++step) {
+    const auto observe = [&](const auto& values) {
+      node.observe(runtime.wait(runtime.reduce(static_cast<Reduction>(step % 3), values)));
+    };
+    const auto earlier_values = launch_points(ring);
+    ring.issue_steps(1);
+    observe(launch_points(ring));
+    observe(launch_points(ring));
+    observe(earlier_values);  // The tiles may have moved since the launch.
+    observe(runtime.launch_index<measure_point>(9, point_index));
+    if (step % 5 != 0) continue;
+    const Ring other_ring(node, 11);
+    const auto values =
+        runtime.launch_index<measure_tile>(7, other_ring.fields[0][runtime.create_partition(44, 7)], node.create_id());
+    for (const Field<Word>& field : other_ring.fields) runtime.destroy(field);
+    observe(values);
+  }
+}
+
+TEST(ReductionPattern, OfBlockingReductionsIncludesTheValuesOfEmptyNodes) {
+  ClusterConfig config = create_config(8);
+  config.max_message_delay = std::chrono::microseconds(200);
+  config.configure_node = [](NodeContext& context) {
+    context.choose_tile_map = [generator = std::mt19937(1)](TileMap map) mutable -> std::optional<TileMap> {
+      if (generator() % 4 != 0) return std::nullopt;
+      const std::uint32_t first_node = generator() % 7;
+      std::vector<std::uint32_t> homes(7);
+      for (std::uint32_t& home : homes) home = first_node + generator() % 2;
+      map.set_homes(7, std::move(homes));
+      return map;
+    };
+  };
+  check_against_sequential(config, reduce_values_of_empty_nodes);
 }
 
 TEST(ReductionPattern, IsNeverTunedInAReduceCall) {
