@@ -23,10 +23,22 @@ def signal_processes(pids: list[int], signal_number: int) -> None:
             pass
 
 
+def read_active_nodes(reprise: str, run_directory: Path) -> dict[int, Any]:
+    """Returns their entries of the status, by rank."""
+    status = json.loads(subprocess.check_output([reprise, "status", "--json", "--run-directory", str(run_directory)]))
+    return {node["rank"]: node for node in status["nodes"] if node["rank"] is not None}
+
+
+def replace_node(reprise: str, run_directory: Path, rank: int) -> None:
+    """Drains the node of `rank`, and adds one. That takes one handover with a spare, and otherwise two."""
+    nodes = read_active_nodes(reprise, run_directory)
+    for arguments in (["drain", str(nodes[rank]["index"])], ["resize", "--nodes", str(len(nodes))]):
+        subprocess.check_call([reprise, *arguments, "--run-directory", str(run_directory)])
+
+
 def list_node_processes(reprise: str, run_directory: Path, rank: int) -> list[int]:
     """Returns the program of `rank`, its agent and the agent's children."""
-    status = json.loads(subprocess.check_output([reprise, "status", "--json", "--run-directory", str(run_directory)]))
-    program = next(node["pid"] for node in status["nodes"] if node["rank"] == rank)
+    program = read_active_nodes(reprise, run_directory)[rank]["pid"]
     agent = int(Path(f"/proc/{program}/stat").read_text().rpartition(")")[2].split()[1])
     return [program, agent, *map(int, Path(f"/proc/{agent}/task/{agent}/children").read_text().split())]
 
@@ -44,6 +56,9 @@ def inject_faults(run: subprocess.Popen[bytes], run_directory: Path, options: ar
     for fault_time in options.at:
         if has_exited(run, start_time + fault_time - time.monotonic()):
             return
+        if options.fault == "replace":
+            replace_node(options.command[0], run_directory, options.rank)
+            continue
         pids = list_node_processes(options.command[0], run_directory, options.rank)
         if options.fault == "pause":
             signal_processes(pids, signal.SIGSTOP)
@@ -72,7 +87,7 @@ def time_run(options: argparse.Namespace, has_faults: bool) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fault", choices=["crash", "pause", "kill-program"], default="crash")
+    parser.add_argument("--fault", choices=["crash", "pause", "kill-program", "replace"], default="crash")
     parser.add_argument("--rank", type=int, default=1)
     parser.add_argument("--at", type=float, nargs="+", default=[10], metavar="SECONDS", help="times of the faults")
     parser.add_argument("--pause-seconds", type=float, default=15)
