@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create-case-fixtures.sh PREFIX DIRECTORY
 # Saves whole case directories of the release that is installed in PREFIX, in cases.tar.xz. Never replace an existing one.
+# The release must have `reprise drain`.
 set -euo pipefail
 # Private namespaces keep this machine's name and paths out of the archive.
 if [[ $1 != --isolated ]]; then exec unshare --map-root-user --uts --net --mount "$0" --isolated "$@"; fi
@@ -79,6 +80,16 @@ enter_case stopped_branch
 reprise run --nodes 3 "${options[@]}" -- ../program 90 >stdout.txt
 stop_run TERM 62 --resume-from step-40
 prepend_parent_output
+# Only nodes that were added hold the checkpoints. The program is slower, so that it outlasts the changes.
+enter_case drained
+sed 's/usleep(2000)/usleep(80000)/' ../case_program.cpp | g++ -std=c++20 -O2 -x c++ - -o ../slow_program "${flags[@]}"
+reprise run --nodes 2 "${options[@]}" -- ../slow_program 160 >stdout.txt &
+until grep -qs "^2 " stdout.txt; do sleep 0.002; done
+reprise resize --run-directory run --nodes 5
+reprise drain --run-directory run 0 1
+until grep -qs "^70 " stdout.txt; do sleep 0.002; done
+kill $!
+wait $! || (($? > 128))
 mkdir "$work/loaded"
 cd "$work/loaded"
 python3 -c 'import numpy, xarray
@@ -88,4 +99,4 @@ reprise run --nodes 2 "${options[@]}" -- ../input_program 3 >stdout.txt
 
 cd "$work"
 tar cJf "$target/cases.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} \
-  expected stopped interrupted shared finished shrunk nodes finished_branch stopped_branch loaded
+  expected stopped interrupted shared finished shrunk nodes finished_branch stopped_branch drained loaded

@@ -81,6 +81,12 @@ INSTANTIATE_TEST_SUITE_P(Version05, ReleasedCase,
                          get_case_name);
 INSTANTIATE_TEST_SUITE_P(Version05, VariedCase, Combine(Values("0.5.0"), Values("nodes", "stopped_branch")),
                          get_case_name);
+// The first format with a versioned membership, between 0.6.0 and the next release.
+INSTANTIATE_TEST_SUITE_P(Commit308571a8, ReleasedCase,
+                         Combine(Values("308571a8"), Values("stopped", "interrupted", "shared", "finished", "shrunk",
+                                                            "nodes", "finished_branch", "stopped_branch", "drained")),
+                         get_case_name);
+INSTANTIATE_TEST_SUITE_P(Commit308571a8, VariedCase, Combine(Values("308571a8"), Values("drained")), get_case_name);
 
 TEST_P(ReleasedCase, ResumeCompletesTheOutputAndTheFiles) {
   const CommandResult result = resume_run({"--resume", "--nodes=3"});
