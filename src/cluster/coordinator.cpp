@@ -20,6 +20,8 @@ constexpr std::size_t max_returned_peer_count = 3;
 constexpr Duration silent_peer_period = std::chrono::minutes(1);
 /// A SIGTERM that is meant for the whole run reaches all nodes within this time, so it causes no drain.
 constexpr Duration drain_delay = std::chrono::seconds(1);
+/// The repair of the copies with which an epoch begins ends in a commit, unless it fails. A drain waits so long for it.
+constexpr Duration repair_wait_time = std::chrono::seconds(5);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -108,8 +110,10 @@ void Coordinator::advance_drains(const SubtreeProgress& progress) {
     changer_.add_terminating_nodes(terminating_nodes);
   if (!progress.is_all_running || !state_.is_acknowledged) return;
   request_handover(false);
+  const bool is_repairing =
+      state_.sequence == 1 && state_.checkpoint && node_.get_time() - start_time_ < repair_wait_time;
   // A spare's follower is ready once it has reached a checkpoint.
-  if (!handover_cause_ && (changer_.needs_checkpoint() || is_growth_requested()) &&
+  if (!handover_cause_ && ((changer_.needs_checkpoint() && !is_repairing) || is_growth_requested()) &&
       std::exchange(requested_sequence_, state_.sequence) != state_.sequence)
     program_.request_checkpoint();
 }

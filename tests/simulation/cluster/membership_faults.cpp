@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration change_timeout = 3min;
-/// The end of the run excuses only a wait that has been shorter.
+/// The end of the run excuses only a shorter wait, or one of up to three checkpoints of a workload with long tasks.
 constexpr Duration max_unfinished_wait_time = 1min;
 constexpr std::size_t min_live_count = 3;
 
@@ -55,9 +55,12 @@ class MembershipDriver {
 
   bool wait_for_checkpoint(std::uint64_t min_epoch = 0) {
     const std::uint64_t position = cluster_.get_checker().get_acknowledged_position();
-    return wait_until([&] {
+    const bool has_checkpoint = wait_until([&] {
       return cluster_.get_checker().get_acknowledged_position() > position && cluster_.get_status().epoch >= min_epoch;
     });
+    // Nothing shows yet how long the first one should take.
+    if (has_checkpoint || position == 0) checkpoint_wait_time_ = std::max(checkpoint_wait_time_, wait_time_);
+    return has_checkpoint;
   }
 
   /// Whether the voters are exactly `nodes`.
@@ -153,7 +156,7 @@ class MembershipDriver {
 
   /// Throws unless `is_completed`, or the run has ended soon after the last wait began.
   void expect_completion(bool is_completed, const std::string& step) const {
-    if (!is_completed && (!cluster_.get_outcome() || wait_time_ > max_unfinished_wait_time))
+    if (!is_completed && (!cluster_.get_outcome() || wait_time_ > std::max(max_unfinished_wait_time, 3 * checkpoint_wait_time_)))
       throw std::runtime_error(fmt::format("liveness: {} has not completed in {} s", step, wait_time_ / 1s));
   }
 
@@ -167,6 +170,7 @@ class MembershipDriver {
  private:
   std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
   Duration wait_time_{0};                             ///< Of the last wait_until().
+  Duration checkpoint_wait_time_{0};  ///< The longest wait_for_checkpoint().
 };
 
 class RandomChanges : public MembershipDriver {
