@@ -269,6 +269,8 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
   location.references = writer.append_blob(encode(list_pack_references(manifest)));
   location.packs = writer.finish_packs();
   if (replicator_.is_degraded()) return false;
+  location.has_diverted_copies = store_.has_diverted_outputs() || store_.has_diverted_copies(manifest.packs) ||
+                                 store_.has_diverted_copies(location.packs);
   record.manifest_location = nlohmann::json(location).dump();
   retention_.add_checkpoint(record, manifest);
   options_.observer->commit_checkpoint(record);

@@ -178,8 +178,11 @@ struct ManifestLocation {
 
   std::vector<Pack> packs;
   Blob manifest;
-  Blob references{};  ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
-  static auto get_fields(auto& self) { return std::tie(self.packs, self.manifest, self.references); }
+  Blob references{};                 ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
+  bool has_diverted_copies = false;  ///< See ReplicatedStore::has_diverted_copies(). It includes the output files.
+  static auto get_fields(auto& self) {
+    return std::tie(self.packs, self.manifest, self.references, self.has_diverted_copies);
+  }
 };
 
 /// Throws Error if the location is malformed.

@@ -138,6 +138,16 @@ bool ReplicatedStore::has_enough_holders(const Pack& pack) {
   return count_required_copies(holders) >= required_copy_count_ && placement_.is_satisfied(holders);
 }
 
+bool ReplicatedStore::has_diverted_copies(std::span<const Pack> packs) {
+  if (options_.is_directory_shared) return false;
+  std::set<std::vector<NodeId>> checked_holders;
+  return std::ranges::any_of(packs, [&](const Pack& pack) {
+    if (!checked_holders.emplace(pack.holders.begin(), pack.holders.end()).second) return false;
+    const std::vector<StoragePeer> holders = list_holders({&pack, 1});
+    return count_required_copies(holders) >= required_copy_count_ && !placement_.is_satisfied(holders);
+  });
+}
+
 Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;

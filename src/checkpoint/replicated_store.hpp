@@ -39,6 +39,12 @@ class ReplicatedStore {
   void check_shared_packs(std::span<const Pack> packs, std::uint64_t position);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
+  /// Whether one of `packs` has all its copies, but closer together than the placement requires, because the distant
+  /// nodes were slow or full.
+  bool has_diverted_copies(std::span<const Pack> packs);
+  /// Call it with the packs of output files. Their copies move only in the next epoch.
+  void check_output_spread(std::span<const Pack> packs) { has_diverted_outputs_ |= has_diverted_copies(packs); }
+  [[nodiscard]] bool has_diverted_outputs() const { return has_diverted_outputs_; }
   /// Asks each responsive holder once to remove its copies of `packs`. Garbage collection removes those that remain.
   void remove_copies(std::span<const Pack> packs);
 
@@ -120,6 +126,7 @@ class ReplicatedStore {
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   std::vector<StoragePeer> leaving_spares_;
   bool are_peers_current_ = false;
+  bool has_diverted_outputs_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().
   std::map<NodeId, Duration> excluded_spares_;  ///< With the end of the exclusion.
   IdleTimeGate idle_time_gate_{platform_};

@@ -1,4 +1,5 @@
 #include "cluster/epoch_member.hpp"
+#include "checkpoint/format.hpp"
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "cluster/checkpoint_choice.hpp"
@@ -186,6 +187,7 @@ void EpochMember::apply_state(EpochState state) {
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
     const CommitRecord record = state_.checkpoint->get_record();
     acknowledged_position_ = get_chosen_record(state_).id.position;
+    has_diverted_copies_ = state_.sequence > 1 && storage::get_manifest_location(record).has_diverted_copies;
     node_.storage_server->collect_garbage(record);
     update_standbys(record);
   }
@@ -489,6 +491,11 @@ RunStatus EpochMember::create_status() const {
   if (status.state == "running" && status.last_acknowledged_position != 0 && !live_nodes.empty() &&
       (get_acknowledged_sequence() >= placed_sequence_ || !node_.config.shared_directory.empty()))
     status.survivable_losses = find_survivable_losses(node_.config, quorum_.voter_sets.back(), live_nodes);
+  if (status.survivable_losses && has_diverted_copies_) {
+    const std::size_t machine_count = status.survivable_losses->machine_count;
+    status.survivable_losses = {
+        .machine_count = machine_count, .adjacent_machine_count = machine_count, .failure_domains = {}};
+  }
   for (const MetadataStoreMember& member : state_.metadata_store.members) {
     if (member.is_voter) status.metadata_store_nodes.push_back(member.node);
   }

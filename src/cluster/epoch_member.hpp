@@ -146,6 +146,7 @@ class EpochMember {
   /// The first EpochState::sequence whose copies were all placed with the present spares. That of 1 is an earlier
   /// epoch's.
   std::uint64_t placed_sequence_ = 2;
+  bool has_diverted_copies_ = false;  ///< That of the last acknowledged storage::ManifestLocation.
   bool is_end_relayed_ = false;
   bool is_line_count_holder_ = false;
   std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.

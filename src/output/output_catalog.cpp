@@ -499,6 +499,7 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
     append_array_header(header, record_count);
     std::vector<Pack> pack_list;
     for (auto& [id, pack] : segment_packs) pack_list.push_back(std::move(pack));
+    store.check_output_spread(pack_list);
     segment.stored = {writer.append_blob(header + records), writer.append_blob(encode(pack_list))};
     lock.lock();
     segments_.push_back(std::move(segment));

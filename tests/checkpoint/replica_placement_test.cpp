@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "checkpoint/format.hpp"
 #include "checkpoint/simulated_run.hpp"
 
 namespace reprise::testing {
@@ -174,6 +175,22 @@ TEST_P(AdjacentLossTest, SparesHoldCopiesOfAdjacentMembers) {
   run_.start_epoch(members, spares);
   ASSERT_TRUE(run_.run_to_step(3));
   expect_recovery();
+}
+
+TEST_P(AdjacentLossTest, RecordTellsOfCopiesThatAFullDiskHasDiverted) {
+  run_.host_list = all_nodes_;
+  const NodeId spare = (GetParam() + 6) % 12;
+  const std::vector<NodeId> members{GetParam(), GetParam() + 1, GetParam() + 2};
+  run_.start_epoch(members, {spare});
+  ASSERT_TRUE(run_.run_to_step(1));
+  EXPECT_FALSE(storage::get_manifest_location(*run_.record).has_diverted_copies);
+  run_.get_disk(spare).set_full(true);
+  ASSERT_TRUE(run_.run_to_step(3));
+  EXPECT_TRUE(storage::get_manifest_location(*run_.record).has_diverted_copies);
+  run_.get_disk(spare).set_full(false);
+  run_.start_epoch(members, {spare});
+  ASSERT_TRUE(run_.run_to_step(4));
+  EXPECT_FALSE(storage::get_manifest_location(*run_.record).has_diverted_copies);
 }
 
 TEST_P(AdjacentLossTest, ResumeSpreadsAdjacentCopies) {

@@ -156,7 +156,8 @@ class MembershipDriver {
 
   /// Throws unless `is_completed`, or the run has ended soon after the last wait began.
   void expect_completion(bool is_completed, const std::string& step) const {
-    if (!is_completed && (!cluster_.get_outcome() || wait_time_ > std::max(max_unfinished_wait_time, 3 * checkpoint_wait_time_)))
+    if (!is_completed &&
+        (!cluster_.get_outcome() || wait_time_ > std::max(max_unfinished_wait_time, 3 * checkpoint_wait_time_)))
       throw std::runtime_error(fmt::format("liveness: {} has not completed in {} s", step, wait_time_ / 1s));
   }
 
@@ -170,7 +171,7 @@ class MembershipDriver {
  private:
   std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
   Duration wait_time_{0};                             ///< Of the last wait_until().
-  Duration checkpoint_wait_time_{0};  ///< The longest wait_for_checkpoint().
+  Duration checkpoint_wait_time_{0};                  ///< The longest wait_for_checkpoint().
 };
 
 class RandomChanges : public MembershipDriver {
