@@ -4,23 +4,29 @@
 #include <cstddef>
 #include <vector>
 
+#include "placement/placement.hpp"
 #include "platform/clock.hpp"
 
 namespace reprise {
 
-/// Keeps the spinning workers of a node on different CPUs. The kernel tends to wake a thread on the CPU of its waker,
-/// and can leave two spinning threads there for seconds while another CPU is idle. No thread stays bound, so the kernel
-/// can still move it away from other processes, and the threads that a task starts inherit the whole affinity mask.
+/// Keeps the spinning threads of a machine on different CPUs. The kernel tends to wake a thread on the CPU of its
+/// waker, and can leave two spinning threads there for seconds while another CPU is idle. No thread stays bound, so the
+/// kernel can still move it away from other processes, and the threads that a task starts inherit the whole affinity
+/// mask.
+///
+/// A thread that shares its CPU moves into its node's *share* of the affinity mask. The shares of consecutive nodes are
+/// disjoint if the mask has a CPU for each of their workers.
 class CpuSpreader {
  public:
-  /// If `may_share_cpus`, other nodes may run on the same CPUs, unless the mask has exactly one for each worker.
-  CpuSpreader(std::size_t worker_count, bool may_share_cpus)
-      : workers_(worker_count), may_share_cpus_(may_share_cpus) {}
+  CpuSpreader(std::size_t worker_count, NodeLayout layout) : workers_(worker_count), layout_(layout) {}
 
-  /// Notes the CPU of the calling thread, which is the worker `worker_index`.
+  // The calling thread is the worker `worker_index`.
+
   void record_cpu(std::size_t worker_index);
-  /// Moves the calling thread to a CPU of its affinity mask that has no worker, if its own has another.
+  /// Moves the thread if another worker of this node is on its CPU.
   void leave_shared_cpu(std::size_t worker_index, Duration now);
+  /// Lets other threads use the CPU. If one does, this thread moves unless the CPU is in its node's share.
+  void yield_cpu(std::size_t worker_index, bool may_move);
 
  private:
   struct alignas(64) Worker {
@@ -29,9 +35,10 @@ class CpuSpreader {
   };
 
   [[nodiscard]] std::size_t count_workers(int cpu) const;
+  void move_to_free_cpu(std::size_t worker_index, Duration now);
 
   std::vector<Worker> workers_;
-  bool may_share_cpus_;
+  NodeLayout layout_;
 };
 
 }  // namespace reprise

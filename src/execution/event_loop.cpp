@@ -21,6 +21,10 @@ constexpr Duration idle_full_poll_interval = 250us, busy_full_poll_interval = 2m
 constexpr Duration busy_socket_poll_interval = 16us;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
+/// From this mean duration of the issuing thread's operations on, idle workers move messages during its tasks.
+constexpr Duration min_served_task_duration = 1500ns;
+/// The fragments and calls up to the next reduction of a typical solver.
+constexpr std::uint32_t max_overlapping_call_count = 4;
 constexpr Duration tick_interval = 1ms;
 constexpr Duration round_trip_measurement_interval = 250ms;
 /// How long issuing may keep a node's only worker from running tasks.
@@ -39,7 +43,8 @@ EventLoop::EventLoop(const ExecutionOptions& options, Clock& clock, Transport& t
       last_run_time_(now_),
       runner_(options, messenger, [this] { scheduler_.notify_issuer(); }),
       scheduler_(
-          options, runner_, messenger, [&transport] { transport.wake(); }, [this] { serve_network(); }) {}
+          options, runner_, messenger, [&transport] { transport.wake(); },
+          [this](bool may_block) { serve_network(may_block); }) {}
 
 void EventLoop::call_when_retired(std::function<void()> callback, std::size_t bytes) {
   if (scheduler_.is_drained() && retentions_.empty()) {
@@ -73,7 +78,7 @@ void EventLoop::begin_loop() {
 bool EventLoop::run_batch() {
   if (schedule_.take_order_change() && has_long_tasks()) scheduler_.reorder_tasks();
   const std::uint64_t first_pending = scheduler_.get_first_pending();
-  const std::size_t count = scheduler_.run_operations(batch_size_);
+  const std::size_t count = scheduler_.run_operations(batch_size_, true);
   const bool is_out_of_work = count < batch_size_;
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
@@ -140,12 +145,21 @@ void EventLoop::spin_for_event() {
   }
 }
 
-void EventLoop::serve_network() {
+void EventLoop::serve_network(bool may_block) {
   retire_operations();
   scheduler_.run_transfers();
+  if (!may_block) {
+    const Duration batch_start_time = std::exchange(now_, clock_.get_time());
+    flush_complete_frames();
+    poll_without_blocking(busy_full_poll_interval);
+    now_ = batch_start_time;
+    return;
+  }
   messenger_.flush();
   const bool can_sleep = scheduler_.announce_progress_sleep() && !runner_.has_posted_results();
-  messenger_.poll(can_sleep ? max_sleep_duration : Duration::zero());
+  // No lane of a compiled fragment wakes this thread.
+  const Duration timeout = scheduler_.is_running_fragments() ? tick_interval : max_sleep_duration;
+  messenger_.poll(can_sleep ? timeout : Duration::zero());
   scheduler_.announce_wakeup();
 }
 
@@ -155,7 +169,7 @@ void EventLoop::wait_for_event() {
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
   const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
   if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
-    if (idle_duration > yield_delay) std::this_thread::yield();
+    if (idle_duration > yield_delay) scheduler_.yield_cpu();
     return spin_for_event();
   }
   if (Outbox& outbox = messenger_.get_outbox(); outbox.has_borrowed_payloads()) {
@@ -186,6 +200,22 @@ void EventLoop::service_from_issue() {
   }
 }
 
+void EventLoop::start_overlapping() {
+  // The order of long tasks depends on the operations that follow them, so issuing must stay ahead.
+  const bool has_fixed_order = scheduler_.is_running_fragments() || (options_.worker_count == 1 && !has_long_tasks());
+  if (has_fixed_order && options_.may_spin && options_.layout.node_count > 1 && !messenger_.needs_socket_polls())
+    overlapping_call_count_ = max_overlapping_call_count;
+}
+
+void EventLoop::overlap_with_issuing() {
+  --overlapping_call_count_;
+  const FloatEnvironmentScope scope;
+  messenger_.poll_quickly();
+  if (scheduler_.run_operations(max_batch_size, false) == 0) return;
+  if (runner_.has_posted_results()) runner_.deliver_posted_results();
+  messenger_.flush();
+}
+
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
   if (options_.worker_count > 1 && now_ >= next_round_trip_measurement_time_) {
@@ -193,6 +223,8 @@ void EventLoop::handle_tick(Duration idle_duration) {
     frame_interval_ = messenger_.measure_high_round_trip_time();
     scheduler_.set_stealing_by_round(frame_interval_.has_value());
   }
+  scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin &&
+                                    task_duration_ >= min_served_task_duration);
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   const std::uint64_t first_pending = scheduler_.get_first_pending();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
@@ -8,10 +10,11 @@
 
 namespace reprise {
 
-/// Moves the node's messages while the issuing thread runs a long task, so that the other workers can continue.
+/// Moves the node's messages while the issuing thread runs a task, so that the other workers can continue. Any worker
+/// may do that between its own tasks. A thread of its own takes over if none has for some milliseconds.
 class ProgressThread {
  public:
-  /// While it exists, the issuing thread does not use the event loop's state, and the progress thread may.
+  /// While it exists, the issuing thread does not use the event loop's state, and one other thread at a time may.
   class Lease {
    public:
     /// Does nothing if `thread` is null.
@@ -36,18 +39,27 @@ class ProgressThread {
         wake_(std::move(wake)),
         thread_([this](const std::stop_token& stop) { watch_leases(stop); }) {}
 
+  /// Unless a lease exists and no other thread uses it, it does nothing. Otherwise it calls `serve`, which must neither
+  /// block nor throw, until that returns false or the lease ends.
+  void use_lease(absl::FunctionRef<bool()> serve);
+
  private:
-  static constexpr std::uint64_t unleased_state = 0, serving_state = ~std::uint64_t{0};
+  static constexpr std::uint64_t unleased_state = 0, serving_state = ~std::uint64_t{0},
+                                 worker_state = serving_state - 1;
 
   void watch_leases(const std::stop_token& stop);
+  /// Replaces `state`, if it is the number of the current lease, with `user_state`.
+  bool acquire_lease(std::uint64_t state, std::uint64_t user_state);
   void wait_for_handover();
 
   std::function<bool()> serve_;
   std::function<void()> wake_;
   std::uint64_t lease_count_ = 0;
-  std::atomic<std::uint64_t> state_ = unleased_state;  ///< Or serving_state, or the number of the current lease.
+  /// One of the constants, or the number of the current lease while no thread uses it.
+  alignas(64) std::atomic<std::uint64_t> state_ = unleased_state;
   std::atomic<bool> is_handover_requested_ = false;
-  std::jthread thread_;
+  std::atomic<bool> has_worker_served_ = false;  ///< Since the last sample.
+  alignas(64) std::jthread thread_;
 };
 
 }  // namespace reprise

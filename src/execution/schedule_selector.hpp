@@ -8,7 +8,7 @@ namespace reprise {
 
 /// Chooses between compiled schedules and the dynamic scheduler, by the rate at which each finishes operations. Uneven
 /// tasks, cache reuse and contention for the cores all enter that rate. The slower one is tried again with exponential
-/// backoff. Compiled schedules are not tried for long tasks, whose scheduling costs nothing in proportion.
+/// backoff. Compiled schedules are not tried for many long tasks, whose scheduling costs nothing in proportion.
 class ScheduleSelector {
  public:
   explicit ScheduleSelector(std::uint32_t worker_count) : worker_count_(worker_count) {}
@@ -33,6 +33,7 @@ class ScheduleSelector {
   Duration switch_time_{};  ///< When the other scheduler is tried next.
   Duration trial_backoff_ = min_backoff;
   Duration probe_backoff_{};
+  Duration change_duration_{};  ///< From the last change of the scheduler to the start of the next interval.
 
   // The current interval.
   bool has_started_ = false;

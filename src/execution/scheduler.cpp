@@ -21,6 +21,8 @@ constexpr auto steal_delay = std::chrono::microseconds(10);
 constexpr int polls_per_clock_read = 32;
 /// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
 constexpr std::size_t max_tasks_between_fragments = 64;
+/// It polls a compiled fragment this often before it returns to the event loop, which would delay its reaction.
+constexpr int max_issuer_poll_count = 16;
 
 /// For a thread that waits in a compiled fragment, and does not spin.
 void sleep_between_polls(Duration idle_duration) {
@@ -42,7 +44,7 @@ bool has_large_grid_view(const OperationPlan& plan) {
 }  // namespace
 
 Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, Messenger& messenger,
-                     std::function<void()> wake_issuer, std::function<void()> serve_network)
+                     std::function<void()> wake_issuer, std::function<void(bool)> serve_network)
     : runner_(runner),
       wake_issuer_(std::move(wake_issuer)),
       serve_network_(std::move(serve_network)),
@@ -60,7 +62,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       messages_(window_size_),
       workers_(options.worker_count),
       schedules_(options, runner, ring_),
-      cpu_spreader_(options.worker_count, is_distributed_),
+      cpu_spreader_(options.worker_count, options.layout),
       issued_count_(options.initial_position),
       first_pending_(options.initial_position) {
   workers_[0].scratch.is_issuer = !(is_concurrent_ && is_distributed_);  // It posts its results during a lease.
@@ -72,6 +74,8 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
 }
 
 void Scheduler::start_threads() {
+  if (is_concurrent_ && is_distributed_)
+    progress_thread_ = std::make_unique<ProgressThread>([this] { return serve_network(true); }, wake_issuer_);
   try {
     for (std::size_t index = 1; index < workers_.size(); ++index) {
       workers_[index].thread.emplace(workers_.size(), [this, index] { run_worker(index); });
@@ -80,26 +84,32 @@ void Scheduler::start_threads() {
     stop();
     throw;
   }
-  if (!is_concurrent_ || !is_distributed_) return;
-  const auto serve = [this] {
-    try {
-      serve_network_();
-      return true;
-    } catch (const std::exception&) {
-      record_failure();
-      return false;
-    }
-  };
-  progress_thread_ = std::make_unique<ProgressThread>(serve, wake_issuer_);
+}
+
+bool Scheduler::serve_network(bool may_block) {
+  try {
+    serve_network_(may_block);
+    return true;
+  } catch (const std::exception&) {
+    record_failure();
+    return false;
+  }
+}
+
+void Scheduler::serve_while_idle(std::size_t worker_index, Duration end_time) {
+  progress_thread_->use_lease([&] {
+    return serve_network(false) && !workers_[worker_index].has_work() && !schedules_.has_ready_task(worker_index) &&
+           get_system_clock().get_time() < end_time;
+  });
 }
 
 void Scheduler::stop() {
-  progress_thread_.reset();
   is_stopping_.store(true);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     wake_worker(index);
     workers_[index].thread.reset();
   }
+  progress_thread_.reset();
 }
 
 /// Returns true if all predecessors have finished. Otherwise the operation is parked, and belongs to whoever finishes
@@ -326,7 +336,7 @@ void Scheduler::add_fragment(const WorkerSchedule& schedule, LaunchArena& arena,
   if (!is_running_fragments()) return;
   cpu_spreader_.record_cpu(0);
   const FloatEnvironmentScope scope;
-  run_fragments(max_tasks_between_fragments);
+  run_fragments(max_tasks_between_fragments, 0);
 }
 
 void Scheduler::start_fragments() {
@@ -347,10 +357,17 @@ std::size_t Scheduler::serve_fragments() {
   return count;
 }
 
-std::size_t Scheduler::run_fragments(std::size_t limit) {
+std::size_t Scheduler::run_fragments(std::size_t limit, int poll_count) {
   std::size_t served_count = serve_fragments();
-  const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(),
-                                                             [&] { served_count += serve_fragments(); });
+  if (served_count != 0 || (is_distributed_ && messenger_.needs_socket_polls())) poll_count = 0;
+  const auto serve = [&](bool has_run_task) {
+    if (!has_run_task && poll_count-- <= 0) return false;
+    if (!has_run_task && is_distributed_) messenger_.poll_quickly();
+    served_count += serve_fragments();
+    if (has_run_task || served_count != 0) poll_count = 0;
+    return true;
+  };
+  const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(), serve);
   return served_count + task_count;
 }
 
@@ -443,10 +460,11 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   }
 }
 
-std::size_t Scheduler::run_operations(std::size_t limit) {
+std::size_t Scheduler::run_operations(std::size_t limit, bool may_poll) {
   if (!is_concurrent_) return run_on_issuer<false>(limit);
   cpu_spreader_.record_cpu(0);
-  return is_running_fragments() ? run_fragments(limit) : run_on_issuer<true>(limit);
+  return is_running_fragments() ? run_fragments(limit, may_poll ? max_issuer_poll_count : 0)
+                                : run_on_issuer<true>(limit);
 }
 
 void Scheduler::reorder_tasks() {
@@ -518,6 +536,7 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
       if (worker.has_work() || schedules_.has_ready_task(worker_index)) return false;
       pause_processor();
     }
+    if (is_serving_by_workers()) serve_while_idle(worker_index, check_time);
     const Duration now = get_system_clock().get_time();
     if (now < check_time) continue;
     if (victim != nullptr && victim->has_work()) {
@@ -533,7 +552,7 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     if (now - start_time >= cpu_check_delay && !is_contended) cpu_spreader_.leave_shared_cpu(worker_index, now);
     if (now - start_time >= worker_yield_delay) {
       worker.is_polling.store(false, std::memory_order_relaxed);
-      std::this_thread::yield();
+      cpu_spreader_.yield_cpu(worker_index, !is_contended);
       worker.is_polling.store(true, std::memory_order_relaxed);
     }
     check_time = now + steal_delay;
@@ -575,6 +594,12 @@ void Scheduler::run_worker(std::size_t worker_index) {
       } else if (Operation* operation = should_steal ? find_operation(worker_index) : take_operation_of(worker_index)) {
         should_steal = operation->plan->worker != worker_index || is_depth_first();
         run_operation<true>(*operation, worker);
+        if (is_serving_by_workers() && has_ready_transfers()) {
+          progress_thread_->use_lease([this] {
+            serve_network(false);
+            return false;
+          });
+        }
       } else {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;

@@ -55,10 +55,9 @@ struct alignas(64) Operation : OperationInput {
 class Scheduler {
  public:
   /// `wake_issuer` is called from other threads when the issuing thread has announced that it sleeps.
-  /// While that thread runs a long task, the ProgressThread calls `serve_network` repeatedly, and makes the calls
-  /// instead.
+  /// While that thread runs a task, a worker or the ProgressThread calls `serve_network`, and makes the calls instead.
   Scheduler(const ExecutionOptions& options, OperationRunner& runner, Messenger& messenger,
-            std::function<void()> wake_issuer, std::function<void()> serve_network);
+            std::function<void()> wake_issuer, std::function<void(bool may_block)> serve_network);
   ~Scheduler() { stop(); }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return issued_count_; }
@@ -130,6 +129,10 @@ class Scheduler {
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
   /// Makes a worker prefer another's ready task to its own if that has an earlier round, so that halos leave sooner.
   void set_stealing_by_round(bool is_enabled) { is_stealing_by_round_.store(is_enabled, std::memory_order_relaxed); }
+  /// Makes the other workers move messages while the issuing thread runs a task.
+  void set_serving_by_workers(bool is_enabled) {
+    if (is_enabled != is_serving_by_workers()) is_serving_by_workers_.store(is_enabled, std::memory_order_relaxed);
+  }
   /// Whether the node has several large tiles, and runs the ready tasks of one of them at a time.
   [[nodiscard]] bool is_ordered_by_tile() const { return is_ordered_by_tile_; }
   /// Orders the ready tasks by their current rounds.
@@ -138,7 +141,8 @@ class Scheduler {
   bool has_ready_task(Round round);
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
-  std::size_t run_operations(std::size_t limit);
+  /// With `may_poll`, it may wait for about a microsecond if none is ready.
+  std::size_t run_operations(std::size_t limit, bool may_poll);
   /// Runs the ready sends and receives, and returns their number.
   std::size_t run_transfers() {
     if (is_running_fragments()) return serve_fragments();
@@ -163,13 +167,15 @@ class Scheduler {
   }
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
   [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
+  /// For the issuing thread while it spins.
+  void yield_cpu() { cpu_spreader_.yield_cpu(0, !has_contention()); }
   /// Returns false, and announces nothing, if there is already a reason to wake. A compiled fragment needs polling, so
   /// with one in flight it sleeps briefly and returns false.
   bool announce_sleep();
   /// The same for the progress thread.
   bool announce_progress_sleep() {
     is_progress_thread_sleeping_.store(true);
-    return !has_ready_transfers() && !is_running_fragments();
+    return !has_ready_transfers();
   }
   void announce_wakeup() {
     workers_[0].is_sleeping.store(0);
@@ -261,6 +267,11 @@ class Scheduler {
   [[nodiscard]] bool has_ready_transfers() const { return first_ready_transfer_.load() != 0; }
   std::size_t run_ready_transfers();
   void record_failure();
+  /// Returns false after a failure.
+  bool serve_network(bool may_block);
+  [[nodiscard]] bool is_serving_by_workers() const { return is_serving_by_workers_.load(std::memory_order_relaxed); }
+  /// If the issuing thread is running a task, moves messages until the worker has a task or until `end_time`.
+  void serve_while_idle(std::size_t worker_index, Duration end_time);
   Operation* take_operation_of(std::size_t worker_index);
   /// Among `worker_index` and a few later workers, the first whose next ready task has the earliest round.
   std::size_t find_earliest_worker(std::size_t worker_index);
@@ -276,7 +287,7 @@ class Scheduler {
   /// of both.
   std::size_t serve_fragments();
   /// As run_operations, while is_running_fragments().
-  std::size_t run_fragments(std::size_t limit);
+  std::size_t run_fragments(std::size_t limit, int poll_count);
   /// Returns whether the worker should steal next.
   bool wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin);
   /// Returns nothing after `max_worker_spin_duration`, and otherwise as wait_for_work.
@@ -284,7 +295,7 @@ class Scheduler {
 
   OperationRunner& runner_;
   std::function<void()> wake_issuer_;
-  std::function<void()> serve_network_;
+  std::function<void(bool may_block)> serve_network_;
   Messenger& messenger_;
   TransferRunner transfer_runner_;
   std::uint64_t window_size_;
@@ -294,6 +305,7 @@ class Scheduler {
   bool may_spin_;
   std::atomic<bool> is_depth_first_ = false;
   std::atomic<bool> is_stealing_by_round_ = false;
+  std::atomic<bool> is_serving_by_workers_ = false;
 
   bool is_instrumented_;
   Profiler* profiler_;

@@ -11,6 +11,9 @@ inline void pause_processor() {
 #endif
 }
 
+/// For the unsuccessful `attempt` to take a lock, counted from 0.
+inline void back_off(int attempt) { attempt < 100 ? pause_processor() : std::this_thread::yield(); }
+
 /// Starts to take the cache line of `address` from the cores that have read it.
 inline void prefetch_for_writing(const void* address) {
 #if defined(__x86_64__)
@@ -29,7 +32,7 @@ class SpinGuard {
     for (int attempt = 0;
          is_locked_.load(std::memory_order_relaxed) || is_locked_.exchange(true, std::memory_order_acquire);
          ++attempt) {
-      attempt < 100 ? pause_processor() : std::this_thread::yield();
+      back_off(attempt);
     }
   }
   ~SpinGuard() {

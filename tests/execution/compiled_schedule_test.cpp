@@ -169,6 +169,36 @@ TEST(CompiledSchedule, IssuesOtherFragmentsWhileAPeerIsOutsideTheRuntime) {
   EXPECT_GT(result.nodes[0].report.tasks_compiled, 0U);
 }
 
+void shift_slowly(Read<Word> input, Write<Word> output) {
+  std::this_thread::sleep_for(std::chrono::microseconds(20));
+  output[0] = mix_words(input[0], 1);
+}
+
+// With spinning allowed, idle workers move the messages during the tasks of the issuing thread.
+TEST(CompiledSchedule, WorkersMoveMessagesUnderBothSchedulers) {
+  const Program program = [](Node& node) {
+    constexpr std::size_t tile_count = 5;
+    Runtime& runtime = node.runtime;
+    const auto tiles = runtime.create_partition(tile_count, tile_count);
+    const std::array fields{runtime.create_field<Word>("even", tiles), runtime.create_field<Word>("odd", tiles)};
+    std::vector<Subset> subsets;
+    for (std::size_t tile = 0; tile < tile_count; ++tile) subsets.push_back(tiles[(tile + 2) % tile_count]);
+    const auto sources = runtime.create_subset_list(subsets);
+    runtime.write(fields[0][tiles[0]], std::array{Word{7}});
+    for (std::size_t step = 0; step < 200; ++step) {
+      runtime.launch_index<shift_slowly>(tile_count, fields[step % 2][sources], fields[1 - step % 2][tiles]);
+      if (step % 50 == 49) node.observe_checksum();
+    }
+  };
+  for (const bool is_compiled : {false, true}) {
+    ClusterConfig config = create_static_config(2, 3);
+    config.options.may_spin = true;
+    config.options.is_compilation_forced = is_compiled;
+    config.options.mean_fragment_length = 4;
+    check_against_sequential(config, program);
+  }
+}
+
 TEST(CompiledSchedule, ReportsAFailedTask) {
   const ClusterResult result =
       run_cluster(create_compiled_config(3), [](Node& node) { issue_counted_steps(node.runtime, 6, 100, 80); });

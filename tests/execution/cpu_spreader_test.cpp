@@ -19,7 +19,7 @@ TEST(CpuSpreader, LeavesTheCpuOfAnotherWorkerAndRestoresTheMask) {
   constexpr int attempt_count = 20;
   int move_count = 0;
   for (int attempt = 0; attempt < attempt_count; ++attempt) {
-    CpuSpreader spreader(2, false);
+    CpuSpreader spreader(2, {0, 1});
     const int cpu = sched_getcpu();
     spreader.record_cpu(0);
     spreader.leave_shared_cpu(1, Duration::zero());

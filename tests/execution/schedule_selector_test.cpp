@@ -52,7 +52,15 @@ TEST_F(ScheduleSelection, CountsTheStallsOfCompiledSchedules) {
   EXPECT_LE(measure_compiled_percent(60us, 30us), 5);
 }
 
-TEST_F(ScheduleSelection, NeverCompilesLongTasks) { EXPECT_EQ(measure_compiled_percent(2ms, 1ms), 0); }
+TEST_F(ScheduleSelection, NeverCompilesLongTasks) {
+  EXPECT_EQ(measure_compiled_percent(2ms, 1ms, 32), 0);
+  EXPECT_EQ(measure_compiled_percent(20ms, 10ms), 0);
+}
+
+TEST_F(ScheduleSelection, MeasuresLongerLaunchesWithOneTaskForEachWorker) {
+  EXPECT_GE(measure_compiled_percent(2ms, 1ms), 95);
+  EXPECT_LE(measure_compiled_percent(1ms, 3ms), 5);
+}
 
 TEST_F(ScheduleSelection, NeverCompilesSingleLaunches) { EXPECT_EQ(measure_compiled_percent(50us, 20us, 1), 0); }
 
