@@ -202,7 +202,69 @@ class RandomChanges : public MembershipDriver {
     return is_completed;
   }
 
+  /// Starts changes and faults without waiting for the earlier ones. Returns false as make_change() does.
+  bool overlap_changes() {
+    if (!wait_for_live_voters() || !wait_for_checkpoint() || !wait_for_checkpoint()) return false;
+    save_old_disks();
+    for (auto count = 2 + random_.draw_integer(6); count > 0 && !cluster_.get_outcome(); --count) {
+      if (!start_change()) return false;
+      const Duration end_time = simulation_.get_scheduler().get_time() + random_.draw_duration(1ms, 15s);
+      while (!cluster_.get_outcome() && simulation_.get_scheduler().get_time() < end_time) {
+        cluster_.get_node(draw_live_node()).request = pending_request_;
+        simulation_.run_for(std::min<Duration>(1s, end_time - simulation_.get_scheduler().get_time()));
+        destroy_drained_machines();
+      }
+      if (cluster_.get_outcome() && cluster_.get_outcome()->is_stopped) resume_run_();
+    }
+    while (!pending_request_.drained_nodes.empty() &&
+           wait_until([this] { return has_drained_node(); }, pending_request_))
+      destroy_drained_machines();
+    const bool is_completed = pending_request_.drained_nodes.empty() && wait_for_live_voters();
+    if (!may_wait_for_user()) expect_completion(is_completed, "a set of overlapping changes");
+    return is_completed;
+  }
+
  private:
+  bool start_change() {
+    std::vector<NodeId>& drained_nodes = pending_request_.drained_nodes;
+    const std::uint64_t kind = random_.draw_integer(7);
+    const NodeId node = draw_live_node();
+    if (kind < 2) {
+      // The simulated machines get their ids in order, and a contact must stay.
+      if (std::ranges::count(drained_nodes, node) != 0) return true;
+      const NodeId added_node = cluster_.add_node(node);
+      cluster_.get_node(added_node).failure_domain = cluster_.get_node(node).failure_domain;
+      return wait_until([&] { return !cluster_.get_node(added_node).is_destroyed; });
+    }
+    if (kind < 4) {
+      if (std::ranges::count(drained_nodes, node) != 0 ||
+          list_live_nodes().size() <= min_live_count + drained_nodes.size())
+        return true;
+      cluster_.log(fmt::format("the user drains the node {}", node));
+      drained_nodes.push_back(node);
+    } else if (kind == 4) {
+      pending_request_.active_count = 2 + random_.draw_integer(list_live_nodes().size());
+      cluster_.log(fmt::format("the user resizes the run to {} active nodes", *pending_request_.active_count));
+    } else if (injector_.inject_fault()) {
+      resume_run_();
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool has_drained_node() const {
+    const std::vector<NodeId>& nodes = pending_request_.drained_nodes;
+    return std::ranges::find_first_of(nodes, cluster_.get_status().removed_nodes) != nodes.end();
+  }
+
+  void destroy_drained_machines() {
+    for (const NodeId node : std::vector(cluster_.get_status().removed_nodes)) {
+      if (std::erase(pending_request_.drained_nodes, node) == 0) continue;
+      cluster_.log(fmt::format("the user gives up the drained machine {}", node));
+      cluster_.get_node(node).is_destroyed = true;
+      cluster_.get_machine(node).lose_power();
+    }
+  }
+
   /// An agent that has received SIGTERM may exit, and so need its restart, after the other faults have healed.
   void heal_faults() override { injector_.heal_all_faults(); }
 
@@ -325,7 +387,8 @@ class RandomChanges : public MembershipDriver {
 
   FaultInjector& injector_;
   const std::function<void()>& resume_run_;
-  bool has_fault_ = false;  ///< In the current change.
+  cluster::MembershipRequest pending_request_;  ///< Of overlap_changes().
+  bool has_fault_ = false;                      ///< In the current change.
 };
 
 }  // namespace
@@ -345,12 +408,12 @@ bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& 
 }
 
 std::uint64_t change_membership(Simulation& simulation, Random& random, SimulatedCluster& cluster,
-                                FaultInjector& injector, const std::function<void()>& resume_run) {
+                                FaultInjector& injector, bool is_overlapping, const std::function<void()>& resume_run) {
   RandomChanges changes(simulation, random, cluster, injector, resume_run);
   cluster.get_checker().limit_damage_by_voters();
-  const std::uint64_t step_count = 2 + random.draw_integer(7);
+  const std::uint64_t step_count = is_overlapping ? 1 + random.draw_integer(3) : 2 + random.draw_integer(7);
   for (std::uint64_t index = 0; index < step_count; ++index) {
-    if (!changes.make_change()) return index;
+    if (!(is_overlapping ? changes.overlap_changes() : changes.make_change())) return index;
   }
   if (changes.wait_for_live_voters())
     changes.expect_completion(changes.restore_removed_nodes(), "the return of the removed nodes");

@@ -10,10 +10,11 @@ namespace reprise::simulation {
 bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
 /// Makes a random sequence of joins, drains, resizes, partitions and losses of machines and failure domains, with a
-/// random fault during some of them, and lets the removed nodes return as above. Throws if a step without such a fault
-/// does not complete, or if a drain repeats work. `resume_run` starts all agents after a total outage or a stop.
+/// random fault during some of them, and lets the removed nodes return as above. With `is_overlapping`, a change does
+/// not wait for the earlier ones. Throws if a step does not complete although the run need not wait for the user, or if
+/// a drain without a fault repeats work. `resume_run` starts all agents after a total outage or a stop.
 /// Returns the number of completed steps.
 std::uint64_t change_membership(Simulation& simulation, Random& random, SimulatedCluster& cluster,
-                                FaultInjector& injector, const std::function<void()>& resume_run);
+                                FaultInjector& injector, bool is_overlapping, const std::function<void()>& resume_run);
 
 }  // namespace reprise::simulation

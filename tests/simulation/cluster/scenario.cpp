@@ -25,6 +25,8 @@ constexpr Duration completion_timeout = 15min;
 /// A candidate repeats its status every 20 s. An older one is left over from an earlier wait.
 constexpr Duration max_status_age = 1min;
 
+bool has_random_changes(Schedule schedule) { return schedule == Schedule::membership || schedule == Schedule::churn; }
+
 cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   constexpr std::array node_counts{1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7, 12};
   cluster::AgentConfig config;
@@ -46,7 +48,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
       config.nodes.push_back({fmt::format("host{}", node), 7000});
     config.checkpoint_interval = 1s;
   }
-  if (schedule == Schedule::attrition || schedule == Schedule::membership) {
+  if (schedule == Schedule::attrition || has_random_changes(schedule)) {
     config.nodes.resize(schedule == Schedule::attrition ? 12 : 3 + random.draw_integer(7));
     for (std::size_t node = 0; node < config.nodes.size(); ++node)
       config.nodes[node] = {fmt::format("host{}", node), 7000};
@@ -73,7 +75,7 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
-  const bool has_changes = schedule == Schedule::attrition || schedule == Schedule::membership;
+  const bool has_changes = schedule == Schedule::attrition || has_random_changes(schedule);
   Workload workload =
       generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
@@ -99,7 +101,7 @@ class Scenario {
                              config_.target_active_count, config_.has_launcher ? "with" : "no",
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_metadata_store_external ? "external" : "own"));
-    if ((schedule_ == Schedule::rack || schedule_ == Schedule::membership) && random_.draw_chance(0.5))
+    if ((schedule_ == Schedule::rack || has_random_changes(schedule_)) && random_.draw_chance(0.5))
       assign_failure_domains(random_, cluster_);
     start_run(false);
     inject_faults();
@@ -140,10 +142,10 @@ class Scenario {
     if (staged_faults.contains(schedule_)) {
       injector_.heal_all_faults();
       if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
-    } else if (schedule_ == Schedule::membership) {
+    } else if (has_random_changes(schedule_)) {
       injector_.heal_all_faults();
-      statistics_.fault_count +=
-          change_membership(simulation_, random_, cluster_, injector_, [this] { start_run(true); });
+      statistics_.fault_count += change_membership(simulation_, random_, cluster_, injector_,
+                                                   schedule_ == Schedule::churn, [this] { start_run(true); });
       injector_.heal_all_faults();
     } else if (schedule_ == Schedule::corruption) {
       run_with_bit_flips();

@@ -17,6 +17,7 @@ enum class Schedule {
   spare,       ///< See inject_pause_of_spares().
   attrition,   ///< See inject_attrition().
   membership,  ///< See change_membership().
+  churn,       ///< The same, with overlapping changes.
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().
