@@ -61,3 +61,8 @@ lie outside the two largest domains. That bounds the load of those nodes at four
 
 The admission of a returning node and the handover are still separate from the membership. Roles change in every recovery, and must not wait for two more commits.
 Domains travel in the same state file, outside the versioned part.
+
+## On separate machines that are destroyed
+
+Question: does `coastal` outlive all its first machines when they really disappear with their disks, a whole failure domain among them, and still leave the checksum
+and the files of the sequential run? One machine cannot show that, since its "disks" are directories and its lost nodes refuse connections instead of falling silent. Twelve machines of one core suffice.

@@ -206,6 +206,7 @@ class RandomChanges : public MembershipDriver {
   bool overlap_changes() {
     if (!wait_for_live_voters() || !wait_for_checkpoint() || !wait_for_checkpoint()) return false;
     save_old_disks();
+    if (list_live_nodes().size() > min_live_count && random_.draw_chance(0.4)) split_during_drain();
     for (auto count = 2 + random_.draw_integer(6); count > 0 && !cluster_.get_outcome(); --count) {
       if (!start_change()) return false;
       const Duration end_time = simulation_.get_scheduler().get_time() + random_.draw_duration(1ms, 15s);
@@ -225,6 +226,24 @@ class RandomChanges : public MembershipDriver {
   }
 
  private:
+  /// Drains all nodes but three, and cuts them off as the voters begin to change. They may be a majority of the old
+  /// ones.
+  void split_during_drain() {
+    std::vector<NodeId> nodes = list_live_nodes();
+    for (std::size_t count = 0; count < min_live_count; ++count)
+      nodes.erase(nodes.begin() + static_cast<std::ptrdiff_t>(random_.draw_integer(nodes.size())));
+    cluster_.log(fmt::format("the user drains the nodes {}", nodes));
+    pending_request_.drained_nodes = nodes;
+    const auto is_changing = [&] { return std::ranges::count(cluster_.get_status().non_voters, nodes[0]) != 0; };
+    if (!wait_until(is_changing, pending_request_)) return;
+    if (random_.draw_chance(0.5)) simulation_.run_for(random_.draw_duration(10us, 100ms));
+    cluster_.log("FAULT: the drained nodes are cut off");
+    cut_off_nodes(nodes);
+    simulation_.run_until([this] { return cluster_.get_outcome().has_value(); }, random_.draw_duration(5s, 40s));
+    simulation_.get_network().unblock_links();
+    cluster_.log("the partition heals");
+  }
+
   bool start_change() {
     std::vector<NodeId>& drained_nodes = pending_request_.drained_nodes;
     const std::uint64_t kind = random_.draw_integer(7);
