@@ -24,7 +24,8 @@ CreationNotes::CreationNotes(const RunLocation& location, const std::string& run
     : view_(create_view_options(location, run_id, working_directory), *counters_) {}
 
 CreationNotes::~CreationNotes() {
-  if (has_journal_) files::unlink_journals(view_.options.journal_parent_directory, view_.options.working_directory);
+  if (has_journal_)
+    files::unlink_journals(view_.get_options().journal_parent_directory, view_.get_options().working_directory);
 }
 
 void CreationNotes::note_directories(const Path& path) {

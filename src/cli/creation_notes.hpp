@@ -28,14 +28,14 @@ class CreationNotes {
   bool has_output(const Path& path);
   /// Whether rank 0 has used this machine's journal, and so its working directory, in `epoch` or later.
   [[nodiscard]] bool has_writer_since(std::uint64_t epoch) const {
-    return has_journal_ && view_.journal.read_last_epoch() >= epoch;
+    return has_journal_ && view_.get_journal().read_last_epoch() >= epoch;
   }
 
  private:
   std::mutex mutex_;
   std::unique_ptr<files::Counters> counters_ = std::make_unique<files::Counters>();
   files::FileView view_;
-  const bool has_journal_ = view_.journal.is_of_working_directory();
+  const bool has_journal_ = view_.get_journal().is_of_working_directory();
 };
 
 }  // namespace reprise::cli

@@ -26,18 +26,18 @@ void remove_abandoned_names(FileView& view, RealFiles& real_files,
                             const std::vector<std::uint64_t>& repeated_epochs) try {
   if (repeated_epochs.empty()) return;
   std::map<std::pair<std::string, std::uint64_t>, Creations> groups;
-  for (const auto& [path, versions] : view.journal.get_versions()) {
+  for (const auto& [path, versions] : view.get_journal().get_versions()) {
     const auto original = versions.find(0);
     if (original == versions.end() || original->second.exists() || !original->second.is_changed_by_program) continue;
     const std::uint64_t epoch = original->second.epoch;
-    const auto change = view.changes.find(path);
+    const OverlayEntry* change = view.get_overlay().find_entry(path);
     for (const std::string& pattern : list_patterns(path)) {
-      if (change == view.changes.end()) {
+      if (change == nullptr) {
         groups[{pattern, original->second.end_position}].old_paths[epoch].push_back(path);
-      } else if (epoch == view.role.epoch) {
-        Creations& creations = groups[{pattern, view.usages[path].creation_position}];
+      } else if (epoch == view.get_role().epoch) {
+        Creations& creations = groups[{pattern, view.get_usages().use_path(path).creation_position}];
         ++creations.new_count;
-        creations.has_new_result |= change->second.kind != FileKind::absent;
+        creations.has_new_result |= change->kind != FileKind::absent;
       }
     }
   }
@@ -47,7 +47,8 @@ void remove_abandoned_names(FileView& view, RealFiles& real_files,
           std::ranges::count(repeated_epochs, epoch) == 0)
         continue;
       for (const std::string& path : paths) {
-        if (!read_attributes(path).exists() || has_link_above(path) || view.journal.is_outside_copy(path)) continue;
+        if (!read_attributes(path).exists() || has_link_above(path) || view.get_journal().is_outside_copy(path))
+          continue;
         back_up_tree(view, path);
         real_files.remove_tree(path);
       }

@@ -18,16 +18,16 @@ bool is_copy_of_real_file(const FileState& file) try {
 }  // namespace
 
 void pin_visible_time(FileView& view, const std::string& path, std::int64_t real_time) {
-  if (const auto change = view.changes.find(path); change != view.changes.end())
-    change->second.visible_time = {change->second.visible_time.translate_time(real_time), real_time, real_time};
+  if (const OverlayEntry* change = view.get_overlay().find_entry(path))
+    view.get_overlay().set_visible_time(path, {change->visible_time.translate_time(real_time), real_time, real_time});
 }
 
 const FileAttributes* AttributeChanges::find_first_attributes(const FileState& file) const {
-  const FirstAttributes* first = view_.journal.find_first_attributes(view_.get_content_key(file));
+  const FirstAttributes* first = journal_.find_first_attributes(view_.get_content_key(file));
   if (file.source != FileSource::original)
-    return first != nullptr ? first : view_.journal.find_first_attributes(view_.get_legacy_output_key(file));
+    return first != nullptr ? first : journal_.find_first_attributes(view_.get_legacy_output_key(file));
   // The keys in a journal of 0.4.0 do not include the file system.
-  if (first == nullptr) first = view_.journal.find_first_attributes(compute_inode_key(file));
+  if (first == nullptr) first = journal_.find_first_attributes(compute_inode_key(file));
   return first != nullptr && view_.get_file_system_key(first->path) == view_.get_file_system_key(file.first_path)
              ? first
              : nullptr;
@@ -77,15 +77,16 @@ bool AttributeChanges::has_changed_since(const FileState& file, std::uint64_t po
 std::string AttributeChanges::prepare_change(const FileState& file, const Access& access) {
   const std::uint64_t key = view_.get_content_key(file);
   const FileAttributes attributes = get_attributes(file);
-  if (access.caller.scope == Scope::program && view_.oldest_task_position < access.caller.position)
+  if (access.caller.scope == Scope::program &&
+      view_.get_task_states().get_oldest_task_position() < access.caller.position)
     change_positions_[key] = access.caller.position;
   pin_visible_time(view_, file.path, attributes.modification_time);
-  view_.usages[file.first_path].has_changed_attributes = true;
+  view_.get_usages().set_modification(file.first_path, Modification::attributes);
   has_changed_outputs_ |= file.source == FileSource::output;
-  if (!view_.role.is_writer() || file.location.empty())
+  if (!view_.get_role().is_writer() || file.location.empty())
     return editor_.get_private_files().get_placeholder(key, attributes, true);
   editor_.get_real_files().check_epoch();
-  if (find_first_attributes(file) == nullptr) view_.journal.add_first_attributes(file.first_path, key, attributes);
+  if (find_first_attributes(file) == nullptr) journal_.add_first_attributes(file.first_path, key, attributes);
   editor_.get_private_files().remove_placeholder(key);
   real_keys_.insert(key);
   std::string location = locate_changed_file(file).location;
@@ -95,10 +96,10 @@ std::string AttributeChanges::prepare_change(const FileState& file, const Access
 
 void AttributeChanges::install_changes() {
   std::set<std::string> paths;
-  for (const auto& [path, usage] : view_.usages) {
-    if (usage.has_changed_attributes) paths.insert(path);
+  for (const auto& [path, usage] : view_.get_usages().get_entries()) {
+    if (usage.modification == Modification::attributes) paths.insert(path);
   }
-  for (const auto& [path, change] : view_.changes) {
+  for (const auto& [path, change] : view_.get_overlay().get_entries()) {
     if (!change.first_path.empty() && change.first_path != path) paths.insert(path);
   }
   for (const std::string& path : paths) {

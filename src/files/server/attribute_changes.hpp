@@ -31,6 +31,7 @@ class AttributeChanges {
   [[nodiscard]] const FileAttributes* find_first_attributes(const FileState& file) const;
 
   FileView& view_;
+  VersionJournal& journal_ = view_.get_journal();
   ViewEditor& editor_;
   std::set<std::uint64_t> real_keys_;  ///< The content keys of the real files that this process has changed.
   /// By content key: the latest position at which the program has changed an attribute while tasks were unfinished.

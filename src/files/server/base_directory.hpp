@@ -24,6 +24,7 @@ class BaseDirectory {
   [[noreturn]] void refuse_directory(std::string_view owner, std::string_view other_name) const;
 
   FileView& view_;
+  const ViewRole& role_ = view_.get_role();
   std::string path_;
   std::string created_path_;  ///< The topmost directory in `path_` that the program has created, or empty.
   std::string checkpoint_path_;

@@ -8,6 +8,7 @@
 #include "files/server/later_outputs.hpp"
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
+#include "files/server/version_retention.hpp"
 
 namespace reprise::files {
 namespace {
@@ -105,22 +106,22 @@ CheckpointOutputs::CheckpointOutputs(FileView& view, RealFiles& real_files) : vi
 }
 
 void CheckpointOutputs::examine_checkpoints() {
-  if (std::exchange(examined_epoch_, view_.role.epoch) == view_.role.epoch) return;
+  if (std::exchange(examined_epoch_, role_.epoch) == role_.epoch) return;
   examination_time_ = get_coarse_file_time();
   checkpoints_ahead_.clear();
-  view_.journal.read_new_entries({});
+  journal_.read_new_entries({});
   for (const CheckpointKey checkpoint : list_checkpoints()) {
     if (is_ahead(checkpoint)) checkpoints_ahead_.insert(checkpoint);
   }
 }
 
 bool CheckpointOutputs::is_ahead(CheckpointKey checkpoint) {
-  return checkpoint.epoch != view_.role.epoch && !view_.journal.get_epoch_tree().is_ancestor(checkpoint, get_start());
+  return checkpoint.epoch != role_.epoch && !journal_.get_epoch_tree().is_ancestor(checkpoint, get_start());
 }
 
 Path CheckpointOutputs::get_directory(CheckpointKey checkpoint) {
   const std::string suffix = checkpoint.epoch != 0 ? fmt::format("-{}", checkpoint.epoch) : "";
-  return view_.journal.get_output_directory() / (std::to_string(checkpoint.position) + suffix);
+  return journal_.get_output_directory() / (std::to_string(checkpoint.position) + suffix);
 }
 
 Path CheckpointOutputs::get_entry(CheckpointKey checkpoint, const std::string& path) {
@@ -128,7 +129,7 @@ Path CheckpointOutputs::get_entry(CheckpointKey checkpoint, const std::string& p
 }
 
 Path CheckpointOutputs::get_creation_link(const std::string& path) {
-  return view_.journal.get_output_directory() / creations_name / view_.get_note_name("path", path);
+  return journal_.get_output_directory() / creations_name / view_.get_note_name("path", path);
 }
 
 bool CheckpointOutputs::is_created_after(CheckpointKey checkpoint, const std::string& path) {
@@ -137,7 +138,7 @@ bool CheckpointOutputs::is_created_after(CheckpointKey checkpoint, const std::st
 
 std::vector<CheckpointKey> CheckpointOutputs::list_checkpoints() {
   std::vector<CheckpointKey> checkpoints;
-  for (const auto& [name, kind] : read_directory(view_.journal.get_output_directory())) {
+  for (const auto& [name, kind] : read_directory(journal_.get_output_directory())) {
     if (kind != FileKind::directory || std::isdigit(name.front()) == 0) continue;
     const std::size_t separator = name.find('-');
     checkpoints.push_back({std::stoull(name), separator != std::string::npos ? std::stoull(&name[separator + 1]) : 0});
@@ -146,39 +147,39 @@ std::vector<CheckpointKey> CheckpointOutputs::list_checkpoints() {
 }
 
 bool CheckpointOutputs::is_from_other_machine(CheckpointKey checkpoint) try {
-  if (view_.options.writer_notes == nullptr || view_.options.are_outputs_local || checkpoint.epoch == 0 ||
-      checkpoint.position > view_.role.start_position) {
+  if (!options_.has_other_machines() || options_.are_outputs_local || checkpoint.epoch == 0 ||
+      checkpoint.position > role_.start_position) {
     return false;
   }
-  return !view_.journal.is_created() || !view_.journal.read_note(get_epoch_note_name(checkpoint.epoch));
+  return !journal_.is_created() || !journal_.read_note(get_epoch_note_name(checkpoint.epoch));
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
   return false;
 }
 
 bool CheckpointOutputs::is_original_of_takeover(const std::string& path) {
-  return has_checkpoint_of_other_machine_ && is_within(path, view_.options.working_directory) &&
-         !published_outputs_.has_output(path) && !view_.created_outputs.has_output(path);
+  return has_checkpoint_of_other_machine_ && is_within(path, options_.working_directory) &&
+         !published_outputs_.has_output(path) && !view_.get_created_outputs().has_output(path);
 }
 
 void CheckpointOutputs::add_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode) {
-  const auto change = view_.changes.find(path);
-  const bool is_ended = change != view_.changes.end() && change->second.source != FileSource::output;
-  if (view_.options.writer_notes == nullptr || is_ended) return;
+  const OverlayEntry* change = overlay_.find_entry(path);
+  const bool is_ended = change != nullptr && change->source != FileSource::output;
+  if (!options_.has_other_machines() || is_ended) return;
   lost_paths_.insert(path);
-  view_.missing_outputs[path] = {.mode = mode, .size = size};
+  output_resolver_.add_missing_output(path, {.mode = mode, .size = size});
   // Every store has this member, so a copy or a rename of one stops at it.
-  view_.missing_outputs[path + group_suffix] = {.size = unknown_size};
+  output_resolver_.add_missing_output(path + group_suffix, {.size = unknown_size});
 }
 
 void CheckpointOutputs::add_empty_entry(CheckpointKey checkpoint, const std::string& path) {
-  view_.journal.write_note(usage_note_name, 1);
+  journal_.write_note(usage_note_name, 1);
   create_directories(get_entry(checkpoint, path));
 }
 
 void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed) try {
   first_checkpoint_position_ = std::min(first_checkpoint_position_, checkpoint.position);
   const bool is_foreign = is_resumed && is_from_other_machine(checkpoint);
-  if (!view_.journal.is_created() && (!is_foreign || view_.usages.empty())) return;
+  if (!journal_.is_created() && (!is_foreign || usages_.get_entries().empty())) return;
   examine_checkpoints();
   const std::uint64_t position = checkpoint.position;
   std::error_code ignored;
@@ -188,19 +189,19 @@ void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed
     duplicate_tree(get_directory({position + 1, checkpoint.epoch}), directory, false);
   if (!is_resumed) {
     begun_position_ = position;
-    view_.journal.write_note(get_epoch_note_name(checkpoint.epoch), 1);
+    journal_.write_note(get_epoch_note_name(checkpoint.epoch), 1);
     remove_all(directory, ignored);
     // The claim records which branch the checkpoint continues.
-    if (view_.role.is_writer() && view_.journal.get_writer_epoch() != 0) real_files_.check_epoch();
+    if (role_.is_writer() && journal_.get_writer_epoch() != 0) real_files_.check_epoch();
   }
   create_directories(directory, ignored);
   if (is_ahead(checkpoint)) checkpoints_ahead_.insert(checkpoint);
   if (is_foreign && !is_ahead(checkpoint)) {
     has_checkpoint_of_other_machine_ = true;
     // Only the other journal has the versions that were replaced before this epoch's checkpoint.
-    for (const auto& [path, usage] : view_.usages) {
-      if (usage.first_output_version <= position && position < usage.output_version &&
-          usage.output_version <= view_.role.start_position)
+    for (const auto& [path, usage] : usages_.get_entries()) {
+      if (usage.output.first_version <= position && position < usage.output.last_version &&
+          usage.output.last_version <= role_.start_position)
         add_empty_entry(checkpoint, path);
     }
   }
@@ -212,11 +213,11 @@ void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed
 }
 
 void CheckpointOutputs::release_checkpoints(std::span<const CheckpointKey> kept_checkpoints) {
-  if (!view_.role.is_writer() || !view_.journal.is_created()) return;
+  if (!role_.is_writer() || !journal_.is_created()) return;
   for (const CheckpointKey checkpoint : list_checkpoints()) {
     const bool is_pending =
-        checkpoint.epoch > view_.role.epoch ||
-        (checkpoint.epoch == view_.role.epoch && checkpoint.position >= kept_checkpoints.front().position);
+        checkpoint.epoch > role_.epoch ||
+        (checkpoint.epoch == role_.epoch && checkpoint.position >= kept_checkpoints.front().position);
     if (is_pending || std::ranges::count(kept_checkpoints, checkpoint) != 0) continue;
     remove_all(get_directory(checkpoint));
     checkpoints_ahead_.erase(checkpoint);
@@ -224,14 +225,14 @@ void CheckpointOutputs::release_checkpoints(std::span<const CheckpointKey> kept_
 }
 
 bool CheckpointOutputs::is_published_by_run(const std::string& path) {
-  const Path link = view_.journal.get_output_directory() / first_publication_name;
+  const Path link = journal_.get_output_directory() / first_publication_name;
   const auto start_time = static_cast<std::int64_t>(read_number(link));
   const FileAttributes file = read_attributes(path);
-  if (!file.exists() || (!is_symlink(link) && view_.role.start_position == 0)) return false;
+  if (!file.exists() || (!is_symlink(link) && role_.start_position == 0)) return false;
   if (file.modification_time >= start_time) return true;
   // The first outputs were written before that time, and renamed after it. The journal's link to an original changes
   // its status too.
-  const KeptVersion* original = view_.journal.find_version(path, 0);
+  const KeptVersion* original = journal_.find_version(path, 0);
   struct stat status {};
   return (original == nullptr || original->version != 0 || file != *original) && lstat(path.c_str(), &status) == 0 &&
          status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec >= start_time;
@@ -240,21 +241,21 @@ bool CheckpointOutputs::is_published_by_run(const std::string& path) {
 void CheckpointOutputs::keep_output(const std::string& path, const std::string& replacement,
                                     const std::function<bool(CheckpointKey)>& is_concerned) try {
   const bool is_output = is_published_by_run(path);
-  const auto usage = view_.usages.find(path);
+  const std::uint64_t first_version = usages_.get_usage(path).output.first_version;
   // After skipped launches, a checkpoint has the original or no file. Under `local`, another machine may have one.
-  if (!is_output && (!view_.has_predicated_output(path) || view_.options.are_outputs_local)) return;
+  if (!is_output && (!usages_.has_predicated_output(path) || options_.are_outputs_local)) return;
   std::vector<CheckpointKey> checkpoints = list_checkpoints();
   std::erase_if(checkpoints, [&](CheckpointKey checkpoint) {
     return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) ||
-           (is_output ? is_created_after(checkpoint, path) : checkpoint.position < usage->second.first_output_version);
+           (is_output ? is_created_after(checkpoint, path) : checkpoint.position < first_version);
   });
   const bool is_absent = !read_attributes(path).exists();
   if (checkpoints.empty() || (!is_absent && have_equal_trees(path, replacement))) return;
-  view_.journal.write_note(usage_note_name, 1);
+  journal_.write_note(usage_note_name, 1);
   const bool has_space = !is_absent && has_space_to_keep(path);
   Path source = path;
   for (const CheckpointKey checkpoint : checkpoints) {
-    const Path new_entry = view_.journal.get_output_directory() / fmt::format("new-{}", view_.role.epoch);
+    const Path new_entry = journal_.get_output_directory() / fmt::format("new-{}", role_.epoch);
     remove_all(new_entry);
     create_directory(new_entry);
     // An earlier checkpoint needs its version only if the program reads it. A later one may never write it again.
@@ -270,51 +271,51 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
 
 void CheckpointOutputs::prepare_publication(const std::string& path, const std::string& staging_path,
                                             const Publication& publication) try {
-  if (!view_.journal.is_created()) return;
+  if (!journal_.is_created()) return;
   const std::uint64_t position = publication.position;
   const bool was_lost = lost_paths_.erase(path) != 0;
-  view_.missing_outputs.erase(path);
-  view_.missing_outputs.erase(path + group_suffix);
+  output_resolver_.remove_missing_output(path);
+  output_resolver_.remove_missing_output(path + group_suffix);
   examine_checkpoints();
   for (const CheckpointKey checkpoint : was_lost ? list_checkpoints() : std::vector<CheckpointKey>()) {
     if (checkpoint.position <= position && !is_ahead(checkpoint)) add_empty_entry(checkpoint, path);
   }
   std::error_code ignored;
-  if (const Path link = view_.journal.get_output_directory() / first_publication_name;
+  if (const Path link = journal_.get_output_directory() / first_publication_name;
       !std::exchange(has_published_, true) && !is_symlink(link, ignored)) {
     create_directory(link.parent_path(), ignored);
     write_number(link, 0);
     // The epoch's start by the clock of the file system. A resumed run may have older outputs.
-    if (view_.role.start_position == 0)
-      write_number(link, read_attributes(link).modification_time - (get_file_time() - view_.role.start_time));
+    if (role_.start_position == 0)
+      write_number(link, read_attributes(link).modification_time - (get_file_time() - role_.start_time));
   }
-  if (!checkpoints_ahead_.empty() && position >= view_.role.start_position && !read_attributes(path).exists()) {
+  if (!checkpoints_ahead_.empty() && position >= role_.start_position && !read_attributes(path).exists()) {
     create_directory(get_creation_link(path).parent_path(), ignored);
-    write_number(get_creation_link(path), view_.role.epoch);
+    write_number(get_creation_link(path), role_.epoch);
   }
   keep_output(path, staging_path, [&](CheckpointKey checkpoint) {
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
   // A branch from an earlier checkpoint needs the list of created outputs.
-  if (first_checkpoint_position_ <= position && !view_.journal.read_note(usage_note_name))
-    view_.journal.write_note(usage_note_name, 1);
-  view_.created_outputs.add_output(path, staging_path, position + 1);
+  if (first_checkpoint_position_ <= position && !journal_.read_note(usage_note_name))
+    journal_.write_note(usage_note_name, 1);
+  view_.get_created_outputs().add_output(path, staging_path, position + 1);
   published_outputs_.add_output(path, publication);
-  if (view_.options.are_outputs_local) return;
-  publication_log_.add_output(path, staging_path, {position, view_.role.epoch},
+  if (options_.are_outputs_local) return;
+  publication_log_.add_output(path, staging_path, {position, role_.epoch},
                               publication.is_delivered ? std::nullopt : std::optional(publication.hash));
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
 void CheckpointOutputs::keep_overtaken_output(const std::string& path, const std::string& staging_path,
                                               std::uint64_t position, std::uint64_t end_position) try {
-  if (!view_.journal.is_created()) return;
+  if (!journal_.is_created()) return;
   examine_checkpoints();
   for (const CheckpointKey checkpoint : list_checkpoints()) {
     if (checkpoint.position <= position || checkpoint.position > end_position || is_ahead(checkpoint)) continue;
     const Path entry = get_entry(checkpoint, path);
     if (exists(entry / program_flag_name)) continue;
-    view_.journal.write_note(usage_note_name, 1);
+    journal_.write_note(usage_note_name, 1);
     remove_all(entry);
     create_directories(entry / overtaken_flag_name);
     const Path new_content = entry / overtaken_flag_name / content_name;
@@ -325,13 +326,13 @@ void CheckpointOutputs::keep_overtaken_output(const std::string& path, const std
 }
 
 void CheckpointOutputs::mark_program_change(std::string path) {
-  if (!view_.role.is_writer()) return;
-  while (!path.empty() && !view_.changes.contains(path)) path = get_parent_path(path);
+  if (!role_.is_writer()) return;
+  while (!path.empty() && !overlay_.contains(path)) path = get_parent_path(path);
   if (path.empty()) return;
-  const FileView::Change& change = view_.changes.at(path);
+  const OverlayEntry& change = overlay_.get_entries().at(path);
   if (change.source != FileSource::output || change.first_path != path) return;
   publication_log_.end_output(path);
-  if (change.version > std::max(view_.role.start_position, begun_position_)) return;
+  if (change.version > std::max(role_.start_position, begun_position_)) return;
   for (const CheckpointKey checkpoint : list_checkpoints()) {
     if (checkpoint.position >= change.version && !checkpoints_ahead_.contains(checkpoint) &&
         !exists(get_entry(checkpoint, path)))
@@ -340,15 +341,12 @@ void CheckpointOutputs::mark_program_change(std::string path) {
 }
 
 void CheckpointOutputs::keep_skipped_output(const std::string& path) {
-  const auto change = view_.changes.find(path);
-  if (!view_.role.is_writer() || change == view_.changes.end()) return;
-  const FileView::Change& output = change->second;
-  if (output.source != FileSource::output || output.first_path != path || output.version <= view_.role.start_position ||
-      !view_.usages[path].is_output_predicated) {
+  const OverlayEntry* output = overlay_.find_declared_output(path);
+  if (!role_.is_writer() || output == nullptr || output->version <= role_.start_position ||
+      !usages_.get_usage(path).output.is_predicated)
     return;
-  }
   keep_output(path, "", [&](CheckpointKey checkpoint) {
-    return checkpoint.position < output.version && !checkpoints_ahead_.contains(checkpoint);
+    return checkpoint.position < output->version && !checkpoints_ahead_.contains(checkpoint);
   });
 }
 
@@ -372,51 +370,50 @@ void CheckpointOutputs::prepare_removal(std::string path) try {
 }
 
 bool CheckpointOutputs::is_left_over(const std::string& path, std::uint64_t version) {
-  if (view_.options.writer_notes == nullptr || view_.options.are_outputs_local ||
-      !is_within(path, view_.options.working_directory))
+  if (!options_.has_other_machines() || options_.are_outputs_local || !is_within(path, options_.working_directory))
     return false;
   const FileAttributes file = read_attributes(path);
   if (!file.exists()) return false;
   // The note outlasts this machine's next checkpoint, but not a new file at the path.
   const std::string note_name =
       view_.get_note_name(fmt::format("{}-{}-{}", left_over_note_kind, version, file.modification_time), path);
-  const Path link = view_.journal.get_output_directory() / last_checkpoint_name;
+  const Path link = journal_.get_output_directory() / last_checkpoint_name;
   if (read_number(link) < version && file.modification_time <= read_attributes(link).modification_time)
-    view_.journal.write_note(note_name, 1);
-  return view_.journal.read_note(note_name).has_value();
+    journal_.write_note(note_name, 1);
+  return journal_.read_note(note_name).has_value();
 }
 
 bool CheckpointOutputs::may_have_outdated_outputs() {
-  if (!view_.journal.is_created()) return false;
-  const Path link = view_.journal.get_output_directory() / last_checkpoint_name;
-  if (view_.options.writer_notes != nullptr && is_symlink(link) && read_number(link) < view_.role.start_position)
-    view_.journal.write_note(left_over_note_kind, 1);
-  return view_.journal.read_note(left_over_note_kind) || !read_directory(get_directory(get_start())).empty() ||
-         exists(view_.journal.get_output_directory() / creations_name);
+  if (!journal_.is_created()) return false;
+  const Path link = journal_.get_output_directory() / last_checkpoint_name;
+  if (options_.has_other_machines() && is_symlink(link) && read_number(link) < role_.start_position)
+    journal_.write_note(left_over_note_kind, 1);
+  return journal_.read_note(left_over_note_kind) || !read_directory(get_directory(get_start())).empty() ||
+         exists(journal_.get_output_directory() / creations_name);
 }
 
 bool CheckpointOutputs::may_race_with_program() {
   const auto [position, epoch] = get_start();
   // See add_checkpoint() for the next position.
-  if (!view_.journal.is_created() ||
+  if (!journal_.is_created() ||
       (!is_from_other_machine(get_start()) && read_directory(get_directory({position, epoch})).empty() &&
        read_directory(get_directory({position + 1, epoch})).empty())) {
     return false;
   }
-  view_.journal.read_new_entries({});
-  return std::ranges::any_of(view_.journal.get_versions(), [](const auto& entry) {
+  journal_.read_new_entries({});
+  return std::ranges::any_of(journal_.get_versions(), [](const auto& entry) {
     return !entry.second.empty() && entry.second.rbegin()->first != 0;
   });
 }
 
 std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   lost_paths_.clear();
-  view_.missing_outputs.clear();
+  output_resolver_.clear_missing_outputs();
   std::vector<OutputChange> outputs;
   if (!may_have_outdated_outputs()) return outputs;
-  view_.journal.read_new_entries({});
-  const std::set<std::string> removed_paths = view_.journal.list_removed_outputs(view_.role.start_position);
-  for (const auto& [path, change] : view_.changes) {
+  journal_.read_new_entries({});
+  const std::set<std::string> removed_paths = journal_.list_removed_outputs(role_.start_position);
+  for (const auto& [path, change] : overlay_.get_entries()) {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(get_start(), path);
@@ -427,7 +424,7 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
                       : is_left_over(path, change.version) ||
                             (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
-      outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
+      outputs.push_back({path, change.version <= role_.start_position ? change.version - 1 : 0});
       if (exists(entry / ahead_flag_name) && (exists(entry / content_name) || exists(entry / absent_flag_name)))
         outputs.back().location = entry / content_name;
     }
@@ -437,27 +434,26 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
 
 void CheckpointOutputs::add_forgotten_outputs() {
   if (!is_from_other_machine(get_start())) return;
-  for (const auto& [path, change] : view_.changes) {
-    if (change.source == FileSource::output && change.first_path == path &&
-        change.version <= view_.role.start_position && !view_.has_predicated_output(path) &&
-        !read_attributes(path).exists())
+  for (const auto& [path, change] : overlay_.get_entries()) {
+    if (change.source == FileSource::output && change.first_path == path && change.version <= role_.start_position &&
+        !usages_.has_predicated_output(path) && !read_attributes(path).exists())
       add_missing_output(path, unknown_size, 0);
   }
 }
 
 void CheckpointOutputs::add_content_to_journal(FileState file) {
-  if (file.source != FileSource::output || file.version > view_.role.start_position || !file.is_kept) return;
+  if (file.source != FileSource::output || file.version > role_.start_position || !file.is_kept) return;
   if (file.is_directory()) {
     for (const auto& [name, kind] : read_directory(file.path))
       add_content_to_journal(view_.resolve_entry(file, name, internal_access));
   } else if (file.location.empty() && read_attributes(file.path) == file) {
     file.location = file.path;
-    view_.keep_version(file, {.needs_content = true});
+    keep_version(view_, file, {.needs_content = true});
   }
 }
 
 bool CheckpointOutputs::restore_output(const std::string& path) {
-  if (!view_.role.has_rank_zero) return false;  // The epoch of the request has ended.
+  if (!role_.has_rank_zero) return false;  // The epoch of the request has ended.
   examine_checkpoints();
   const Path content = get_entry(get_start(), path) / content_name;
   const bool was_absent = exists(content.parent_path() / absent_flag_name);
@@ -477,7 +473,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);
-      view_.created_outputs.add_output(path, location, view_.role.start_position);
+      view_.get_created_outputs().add_output(path, location, role_.start_position);
       Disk& disk = get_system_disk();
       if (!is_directory(location) || !is_directory(Path(path)) || !disk.exchange(location, path))
         real_files_.move_file(location, path);
@@ -499,19 +495,18 @@ void CheckpointOutputs::check_open(const std::string& path, int flags, const Acc
   // A library may open a file for reading and writing, and then replace it.
   const bool uses_content = (flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0 &&
                             ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0);
-  const bool needs_comparison = view_.role.is_writer() && view_.records.is_resume() &&
-                                !view_.role.is_changed_input_accepted && !view_.options.are_outputs_local;
+  const bool needs_comparison = role_.is_writer() && view_.get_records().is_resume() &&
+                                !role_.is_changed_input_accepted && !options_.are_outputs_local;
   if ((lost_paths_.empty() && !needs_comparison) || !uses_content) return;
   const FileState file = view_.resolve_path(path, true, internal_access);
-  if (file.source != FileSource::output || file.version > view_.role.start_position || has_kept_content(file)) return;
+  if (file.source != FileSource::output || file.version > role_.start_position || has_kept_content(file)) return;
   const auto has_other_content = [&](const std::string& output_path) {
-    const auto change = view_.changes.find(output_path);
-    const auto changed_members = get_descendants(view_.changes, output_path);
+    const OverlayEntry* output = overlay_.find_declared_output(output_path);
+    const auto changed_members = overlay_.list_descendants(output_path);
     // With `access`, the resolution waits for a restoration of the output.
-    return needs_comparison && change != view_.changes.end() && change->second.source == FileSource::output &&
-           change->second.first_path == output_path && change->second.version == file.version &&
+    return needs_comparison && output != nullptr && output->version == file.version &&
            changed_members.begin() == changed_members.end() && view_.resolve_path(path, true, access).exists() &&
-           published_outputs_.has_other_content(output_path, view_.usages[output_path]);
+           published_outputs_.has_other_content(output_path, usages_.use_path(output_path));
   };
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
     if (!lost_paths_.contains(prefix) && !has_other_content(prefix)) continue;

@@ -57,7 +57,7 @@ class CheckpointOutputs {
   [[nodiscard]] Path get_directory(CheckpointKey checkpoint);
   [[nodiscard]] Path get_entry(CheckpointKey checkpoint, const std::string& path);
   std::vector<CheckpointKey> list_checkpoints();
-  [[nodiscard]] CheckpointKey get_start() const { return {view_.role.start_position, view_.role.start_epoch}; }
+  [[nodiscard]] CheckpointKey get_start() const { return {role_.start_position, role_.start_epoch}; }
   /// Whether `checkpoint` is outside this epoch's history: later than its start, or in another branch.
   bool is_ahead(CheckpointKey checkpoint);
   /// A symbolic link to the last epoch that has found `path` missing, and published it while a checkpoint was ahead.
@@ -85,10 +85,15 @@ class CheckpointOutputs {
   bool is_left_over(const std::string& path, std::uint64_t version);
 
   FileView& view_;
+  const ViewOptions& options_ = view_.get_options();
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
+  const Overlay& overlay_ = view_.get_overlay();
+  PathUsages& usages_ = view_.get_usages();
+  OutputResolver& output_resolver_ = view_.get_output_resolver();
   RealFiles& real_files_;
   PublishedOutputs published_outputs_{view_};
-  PublicationLog publication_log_{view_.journal, view_.options.working_directory,
-                                  [this] { return list_checkpoints(); }};
+  PublicationLog publication_log_{journal_, options_.working_directory, [this] { return list_checkpoints(); }};
   std::uint64_t first_checkpoint_position_ = max_position;
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.

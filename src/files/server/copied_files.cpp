@@ -59,14 +59,14 @@ void CopiedFiles::check_task_readers(const FileState& file, const Access& access
 
 void CopiedFiles::keep_inode(const FileState& original) {
   if (original.source != FileSource::original) return;
-  const std::string inode_path = view_.journal.get_inode_path(original.inode);
+  const std::string inode_path = journal_.get_inode_path(original.inode);
   if (original.link_count > 1 || has_kept_inode(original)) refuse_other_links(view_, original, inode_path);
   if (!is_owned(original.location) && read_attributes(original.location).inode == original.inode)
     std::ignore = link(original.location.c_str(), inode_path.c_str());
 }
 
 bool CopiedFiles::has_kept_inode(const FileState& original) {
-  const std::string inode_path = view_.journal.get_inode_path(original.inode);
+  const std::string inode_path = journal_.get_inode_path(original.inode);
   // Another file system may have a file with the same inode number.
   return read_attributes(inode_path).exists() &&
          view_.get_file_system_key(inode_path) == view_.get_file_system_key(original.first_path);
@@ -81,10 +81,10 @@ void CopiedFiles::keep_inodes() {
 void CopiedFiles::add_copy(const FileState& original, bool is_truncated, const Access& access) {
   const std::uint64_t key = view_.get_content_key(original);
   const bool is_original = original.source == FileSource::original;
-  FileView::Change& change = view_.changes.at(original.path);
-  change.copied_key = key;
+  overlay_.set_copied_key(original.path, key);
+  const std::string location = overlay_.copy_entry(original.path).location;
   copies_[key] = original;
-  if (const auto hash = is_original && !is_truncated ? hash_prefix(change.location, original.size) : std::nullopt) {
+  if (const auto hash = is_original && !is_truncated ? hash_prefix(location, original.size) : std::nullopt) {
     prefixes_[view_.format_path(original.first_path)] = {original.size, *hash};
     keys_with_prefix_.insert(key);
     ++counters_.record_count;
@@ -96,7 +96,7 @@ void CopiedFiles::add_copy(const FileState& original, bool is_truncated, const A
 
   if (linked_keys_.erase(key) == 0) return;
   std::set<std::string> paths{original.first_path};
-  for (const auto& [path, other_change] : view_.changes) {
+  for (const auto& [path, other_change] : overlay_.get_entries()) {
     if (other_change.first_path == original.first_path && other_change.version == original.version) paths.insert(path);
   }
   for (const std::string& path : paths) {
@@ -108,7 +108,7 @@ void CopiedFiles::add_copy(const FileState& original, bool is_truncated, const A
 
 std::vector<std::string> CopiedFiles::list_paths(std::uint64_t key) const {
   std::vector<std::string> paths;
-  for (const auto& [path, change] : view_.changes) {
+  for (const auto& [path, change] : overlay_.get_entries()) {
     if (change.copied_key == key) paths.push_back(path);
   }
   return paths;
@@ -116,9 +116,9 @@ std::vector<std::string> CopiedFiles::list_paths(std::uint64_t key) const {
 
 FileState CopiedFiles::find_copy(std::uint64_t key) {
   const std::string& first_path = copies_.at(key).path;
-  const auto change = view_.changes.find(first_path);
+  const OverlayEntry* change = overlay_.find_entry(first_path);
   const std::vector<std::string> paths =
-      change != view_.changes.end() && change->second.copied_key == key ? std::vector{first_path} : list_paths(key);
+      change != nullptr && change->copied_key == key ? std::vector{first_path} : list_paths(key);
   return paths.empty() ? FileState{} : view_.resolve_path(paths.front(), false, internal_access);
 }
 
@@ -183,14 +183,14 @@ std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid,
                               view_.format_path(copy.path), max_mapping_count));
     }
     Replacement replacement{reader.file, index, open_location(copy, O_RDONLY), std::move(mappings)};
-    if (view_.role.is_writer()) editor_.get_real_files().check_epoch();
+    if (role_.is_writer()) editor_.get_real_files().check_epoch();
     return replacement;
   }
   return std::nullopt;
 }
 
 void CopiedFiles::add_continued_file(const FileState& file) {
-  if (view_.options.writer_notes == nullptr || !view_.role.is_writer() || file.source != FileSource::original) return;
+  if (!options_.has_other_machines() || !role_.is_writer() || file.source != FileSource::original) return;
   const std::string name = view_.format_path(file.first_path);
   const WriterRecords::Prefix prefix{file.size, file.size == 0 ? 0 : hash_prefix(file.location, file.size).value_or(0)};
   verify_published_prefix(name, prefix);
@@ -198,20 +198,20 @@ void CopiedFiles::add_continued_file(const FileState& file) {
 }
 
 void CopiedFiles::verify_continued_file(const FileState& file, int flags) {
-  if (view_.options.writer_notes == nullptr) return;
+  if (!options_.has_other_machines()) return;
   // Otherwise an earlier writer has opened the file, and add_continued_file() knows more.
-  if (!view_.options.writer_notes->find_note(view_.get_note_name(prefix_note_kind, file.first_path)))
+  if (!options_.writer_notes->find_note(view_.get_note_name(prefix_note_kind, file.first_path)))
     original_sizes_.verify_size(file, flags);
 }
 
 void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
-  view_.options.writer_notes->publish_note(view_.get_note_name(prefix_note_kind, name), view_.role.epoch,
-                                           {view_.journal.get_token(), prefix.size, prefix.hash, prefix.is_retained});
+  options_.writer_notes->publish_note(view_.get_note_name(prefix_note_kind, name), role_.epoch,
+                                      {journal_.get_token(), prefix.size, prefix.hash, prefix.is_retained});
 }
 
 void CopiedFiles::verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
-  const auto note = view_.options.writer_notes->find_note(view_.get_note_name(prefix_note_kind, name));
-  if (!note || note->at(0) == view_.journal.get_token()) return;
+  const auto note = options_.writer_notes->find_note(view_.get_note_name(prefix_note_kind, name));
+  if (!note || note->at(0) == journal_.get_token()) return;
   const WriterRecords::Prefix expected{note->at(1), note->at(2), note->at(3)};
   if (expected.is_retained && (prefix.size != expected.size || prefix.hash != expected.hash))
     reject_original(name, expected);
@@ -233,9 +233,9 @@ void CopiedFiles::record_content(const std::string& path, WriterRecords::Prefix&
 }
 
 void CopiedFiles::restore_original(const std::string& name, const WriterRecords::Prefix& prefix) {
-  const std::string path = expand_path(name, view_.options.working_directory);
+  const std::string path = expand_path(name, options_.working_directory);
   editor_.get_real_files().check_epoch();
-  if (view_.journal.get_versions().contains(path)) return;
+  if (journal_.get_versions().contains(path)) return;
   // With equal attributes, this machine's file would count as the restored original.
   if (read_attributes(path).kind == FileKind::regular && !has_link_above(path)) {
     back_up_file(view_, path);
@@ -245,16 +245,16 @@ void CopiedFiles::restore_original(const std::string& name, const WriterRecords:
   const std::string location = editor_.get_private_files().allocate_location();
   write_file_atomically(get_system_disk(), location, prefix.content, OpenMode::replace_private);
   set_attributes(location, original);
-  original.content_name = view_.journal.keep_content(location, name, KeepingMethod::copy);
-  static_cast<FileAttributes&>(original) = read_attributes(view_.journal.get_content_path(original));
+  original.content_name = journal_.keep_content(location, name, KeepingMethod::copy);
+  static_cast<FileAttributes&>(original) = read_attributes(journal_.get_content_path(original));
   original.end_position = 0;
   original.is_permanent = original.is_changed_by_program = true;
-  view_.journal.add_version(original);
-  view_.journal.prepare_sync()();
+  journal_.add_version(original);
+  journal_.prepare_sync()();
 }
 
 void CopiedFiles::reject_original(const std::string& name, const WriterRecords::Prefix& expected) {
-  const WriterRecords::Prefixes& prefixes = view_.records.get_writer_records().prefixes;
+  const WriterRecords::Prefixes& prefixes = records_.get_writer_records().prefixes;
   if (!prefixes.contains(name) || prefixes.at(name).content.empty()) refuse_prefix(name, expected.size);
   // One restart serves all files.
   for (const auto& [other_name, prefix] : prefixes) {
@@ -265,7 +265,7 @@ void CopiedFiles::reject_original(const std::string& name, const WriterRecords::
 }
 
 bool CopiedFiles::has_original(const std::string& name, const WriterRecords::Prefix& prefix) {
-  const FileState original = view_.find_original(expand_path(name, view_.options.working_directory));
+  const FileState original = view_.find_original(expand_path(name, options_.working_directory));
   return original.size == prefix.size &&
          (prefix.size == 0 || hash_prefix(original.location, prefix.size) == prefix.hash);
 }
@@ -284,17 +284,17 @@ const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
 }
 
 void CopiedFiles::verify_prefixes() {
-  if (view_.role.is_changed_input_accepted && view_.records.is_resume()) return;
-  const WriterRecords::Prefixes& expected_prefixes = view_.records.get_writer_records().prefixes;
+  if (role_.is_changed_input_accepted && records_.is_resume()) return;
+  const WriterRecords::Prefixes& expected_prefixes = records_.get_writer_records().prefixes;
   for (const auto& [name, prefix] : update_prefixes()) {
     if (prefix.is_retained && prefix.size != 0 && !expected_prefixes.contains(name) &&
-        view_.records.was_absent(expand_path(name, view_.options.working_directory), 0)) {
+        records_.was_absent(expand_path(name, options_.working_directory), 0)) {
       refuse_prefix(name, 0);
     }
   }
   for (const auto& [name, expected] : expected_prefixes) {
-    const auto change = view_.changes.find(expand_path(name, view_.options.working_directory));
-    if (!expected.is_retained || change == view_.changes.end()) continue;
+    const OverlayEntry* change = overlay_.find_entry(expand_path(name, options_.working_directory));
+    if (!expected.is_retained || change == nullptr) continue;
     const auto entry = prefixes_.find(name);
     const WriterRecords::Prefix prefix = entry != prefixes_.end() ? entry->second : WriterRecords::Prefix{0, 0, false};
     // The program may only have renamed the original so far.
@@ -303,8 +303,7 @@ void CopiedFiles::verify_prefixes() {
       continue;
     }
     // The program may have overwritten the original with the same bytes.
-    if ((prefix.is_retained && prefix.size != 0) ||
-        hash_prefix(change->second.location, expected.size) != expected.hash)
+    if ((prefix.is_retained && prefix.size != 0) || hash_prefix(change->location, expected.size) != expected.hash)
       reject_original(name, expected);
   }
 }
@@ -313,7 +312,7 @@ void CopiedFiles::restore_inodes() {
   for (const auto& [key, original] : copies_) {
     try {
       if (original.source == FileSource::original && has_kept_inode(original))
-        restore_inode(key, view_.journal.get_inode_path(original.inode));
+        restore_inode(key, journal_.get_inode_path(original.inode));
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot restore the owner of {}: {}", view_.format_path(original.path), error.what()));
     }
@@ -323,7 +322,7 @@ void CopiedFiles::restore_inodes() {
 void CopiedFiles::restore_inode(std::uint64_t key, const std::string& inode_path) {
   const FileState copy = find_copy(key);
   if (copy.kind != FileKind::regular) return;
-  view_.journal.separate_contents(inode_path);
+  journal_.separate_contents(inode_path);
   overwrite_file(copy.location, inode_path);
   set_attributes(inode_path, copy);
   RealFiles& real_files = editor_.get_real_files();

@@ -54,7 +54,7 @@ class CopiedFiles {
   void publish_original_sizes() { original_sizes_.publish_sizes(); }
   /// Whether the other agents need the result of update_prefixes() between checkpoints.
   [[nodiscard]] bool has_published_prefixes() const {
-    return view_.options.writer_notes != nullptr && view_.role.is_writer() && !keys_with_prefix_.empty();
+    return options_.has_other_machines() && role_.is_writer() && !keys_with_prefix_.empty();
   }
   /// Finds out which copies still start with the content of their originals.
   const WriterRecords::Prefixes& update_prefixes();
@@ -92,6 +92,11 @@ class CopiedFiles {
   void restore_inode(std::uint64_t key, const std::string& inode_path);
 
   FileView& view_;
+  const ViewOptions& options_ = view_.get_options();
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
+  InputRecords& records_ = view_.get_records();
+  Overlay& overlay_ = view_.get_overlay();
   ViewEditor& editor_;
   Counters& counters_;
   // By content key.

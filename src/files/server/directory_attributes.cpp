@@ -25,9 +25,9 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
   if (directory.source == FileSource::original) {
     const int error = access(path.c_str(), W_OK) != 0 ? errno : 0;
     time = read_directory_time(path);
-    if (const auto first_time = view_.journal.read_note(get_time_note_name(path))) time = *first_time;
-    view_.journal.read_new_entries(path);
-    const FileAttributes* first = view_.journal.find_first_attributes(get_key(path));
+    if (const auto first_time = journal_.read_note(get_time_note_name(path))) time = *first_time;
+    journal_.read_new_entries(path);
+    const FileAttributes* first = journal_.find_first_attributes(get_key(path));
     mode_t mode = first != nullptr ? first->mode : directory.mode;
     // A proxy belongs to this user, whose permissions must therefore be the owner's.
     if (error == EROFS || !is_owned(path)) mode = error == EROFS || error == EACCES ? 0555 : mode | S_IRWXU;
@@ -40,14 +40,15 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
 }
 
 void DirectoryAttributes::keep_time(const std::string& directory) {
-  const bool is_first_change = !times_.contains(directory) && !view_.changes.contains(directory);
-  if (const auto time = is_first_change && view_.role.is_executing ? read_directory_time(directory) : std::nullopt)
-    view_.journal.write_note(get_time_note_name(directory), *time);
+  const bool is_first_change = !times_.contains(directory) && !overlay_.contains(directory);
+  if (const auto time =
+          is_first_change && view_.get_role().is_executing ? read_directory_time(directory) : std::nullopt)
+    journal_.write_note(get_time_note_name(directory), *time);
   times_[directory] = get_file_time();
 }
 
 void DirectoryAttributes::prepare_mode_change(const FileState& directory) {
-  if (!view_.role.is_writer()) {
+  if (!view_.get_role().is_writer()) {
     changed_proxies_.insert(get_proxy(directory));
     return;
   }
@@ -58,14 +59,14 @@ void DirectoryAttributes::prepare_mode_change(const FileState& directory) {
 
 void DirectoryAttributes::keep_mode(const std::string& path) {
   const FileAttributes real = read_attributes(path);
-  if (!real.is_directory() || view_.journal.find_first_attributes(get_key(path)) != nullptr) return;
-  view_.journal.add_first_attributes(path, get_key(path),
-                                     has_replaced_original(path) ? *view_.journal.find_version(path, 0) : real);
+  if (!real.is_directory() || journal_.find_first_attributes(get_key(path)) != nullptr) return;
+  journal_.add_first_attributes(path, get_key(path),
+                                has_replaced_original(path) ? *journal_.find_version(path, 0) : real);
 }
 
 bool DirectoryAttributes::has_replaced_original(const std::string& path) const {
-  const KeptVersion* original = view_.journal.find_version(path, 0);
-  return original != nullptr && original->is_directory() && view_.changes.contains(path);
+  const KeptVersion* original = journal_.find_version(path, 0);
+  return original != nullptr && original->is_directory() && overlay_.contains(path);
 }
 
 void DirectoryAttributes::forget_directory(const std::string& path) {
@@ -74,12 +75,12 @@ void DirectoryAttributes::forget_directory(const std::string& path) {
 }
 
 void DirectoryAttributes::make_writable() {
-  for (const auto& [key, first] : view_.journal.get_first_attributes()) {
+  for (const auto& [key, first] : journal_.get_first_attributes()) {
     if (key != get_key(first.path)) continue;
     final_modes_[first.path] = first.mode;
     if (const std::string* proxy = private_files_.find_proxy(first.path);
-        proxy != nullptr && (has_replaced_original(first.path) ||
-                             (original_proxies_.contains(*proxy) && view_.changes.contains(first.path))))
+        proxy != nullptr &&
+        (has_replaced_original(first.path) || (original_proxies_.contains(*proxy) && overlay_.contains(first.path))))
       changed_proxies_.insert(*proxy);
   }
   for (const std::string& proxy : changed_proxies_) {
@@ -88,7 +89,7 @@ void DirectoryAttributes::make_writable() {
     if (path == proxy || (real.is_directory() && !is_owned(path))) continue;
     keep_mode(path);
     // A proxy does not inherit the setgid bit.
-    const mode_t inherited_bits = view_.changes.contains(path) ? real.mode & S_ISGID : 0;
+    const mode_t inherited_bits = overlay_.contains(path) ? real.mode & S_ISGID : 0;
     final_modes_[path] = read_attributes(proxy).mode | inherited_bits;
   }
   for (const auto& [path, mode] : final_modes_) {

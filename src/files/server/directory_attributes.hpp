@@ -38,6 +38,8 @@ class DirectoryAttributes {
   [[nodiscard]] std::string get_time_note_name(const std::string& path) const;
 
   FileView& view_;
+  VersionJournal& journal_ = view_.get_journal();
+  const Overlay& overlay_ = view_.get_overlay();
   PrivateFiles& private_files_;
   RealFiles& real_files_;
   std::map<std::string, std::int64_t> times_;  ///< Of the directories whose entries have changed.

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "files/server/directory_listing.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -75,7 +76,7 @@ class LibrarySearch {
   void add_directory(const std::string& path) {
     const FileState directory = resolve_path(path);
     if (!directory.is_directory()) return;
-    for (const auto& [name, kind] : view_.list_directory(directory, internal_access)) {
+    for (const auto& [name, kind] : list_entries(view_, directory, internal_access)) {
       if (!name.ends_with(".so") && name.find(".so.") == std::string::npos) continue;
       const FileState library = resolve_path(path + name);
       if (library.kind != FileKind::regular || library.location.empty()) continue;

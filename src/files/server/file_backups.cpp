@@ -32,9 +32,10 @@ void back_up_file(const FileView& view, const std::string& path, const std::stri
   const FileAttributes attributes = read_attributes(path);
   if (attributes.kind != FileKind::regular || has_link_above(path) || is_prefix_of(path, replacement)) return;
   const Path name = view.format_path(path);
-  const Path backup = Path(view.options.backup_directory) / std::to_string(view.role.epoch) / name.relative_path();
+  const Path backup =
+      Path(view.get_options().backup_directory) / std::to_string(view.get_role().epoch) / name.relative_path();
   if (exists(backup)) return;
-  mkdir(view.options.backup_directory.c_str(), 0700);  // The file may come from a private directory.
+  mkdir(view.get_options().backup_directory.c_str(), 0700);  // The file may come from a private directory.
   fs::create_directories(backup.parent_path());
   (attributes.link_count == 1 ? link_or_copy_file : copy_file)(path, backup, name);
   sync_regular_file(backup);
@@ -51,17 +52,17 @@ void back_up_tree(const FileView& view, const std::string& path, const std::stri
 }
 
 void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
-  view.journal.read_new_entries({});
-  if (view.journal.get_versions().empty() || view.journal.get_writer_epoch() >= final_epoch) return;
-  if (!view.journal.is_linked() || view.journal.read_note(other_writer_note_name)) return;
+  view.get_journal().read_new_entries({});
+  if (view.get_journal().get_versions().empty() || view.get_journal().get_writer_epoch() >= final_epoch) return;
+  if (!view.get_journal().is_linked() || view.get_journal().read_note(other_writer_note_name)) return;
   // Several agents of this machine may get here.
-  const std::string note_name = fmt::format("abandoned-{}", view.journal.get_writer_epoch());
-  view.journal.write_note(note_name, getpid());
-  if (view.journal.read_note(note_name) != static_cast<std::uint64_t>(getpid())) return;
-  for (const auto& [path, versions] : view.journal.get_versions()) {
+  const std::string note_name = fmt::format("abandoned-{}", view.get_journal().get_writer_epoch());
+  view.get_journal().write_note(note_name, getpid());
+  if (view.get_journal().read_note(note_name) != static_cast<std::uint64_t>(getpid())) return;
+  for (const auto& [path, versions] : view.get_journal().get_versions()) {
     // The final writer may share any other directory.
-    if (!is_within(path, view.options.working_directory) || read_attributes(path).kind != FileKind::regular ||
-        read_file_id(path).first != read_file_id(view.options.working_directory).first ||
+    if (!is_within(path, view.get_options().working_directory) || read_attributes(path).kind != FileKind::regular ||
+        read_file_id(path).first != read_file_id(view.get_options().working_directory).first ||
         std::ranges::none_of(versions, [](const auto& entry) { return entry.second.is_changed_by_program; })) {
       continue;
     }

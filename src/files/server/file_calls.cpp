@@ -9,8 +9,10 @@
 #include <random>
 
 #include "files/process_status.hpp"
+#include "files/server/directory_listing.hpp"
 #include "files/server/elf_files.hpp"
 #include "files/server/later_outputs.hpp"
+#include "files/server/read_tracking.hpp"
 
 namespace reprise::files {
 namespace {
@@ -66,16 +68,17 @@ void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
 void resolve_tree(FileView& view, ViewEditor& editor, const FileState& file, const Access& access) {
   editor.wait_for_linked_outputs(file, access);
   if (!file.is_directory()) return;
-  if (file.is_remote) view.find_store_members(file, access);
-  for (const auto& [name, kind] : view.list_directory(file, internal_access))
+  if (file.is_remote) view.get_output_resolver().find_store_members(file, access);
+  for (const auto& [name, kind] : list_entries(view, file, internal_access))
     resolve_tree(view, editor, view.resolve_entry(file, name, access), access);
 }
 
 /// Throws RetryRequest while an output is yet to be written or published below the real `directory`.
 void wait_for_outputs_below(FileView& view, const FileState& directory, const Access& access) {
-  if (!view.role.is_writer() || !access.caller.can_wait) return;
-  for (const auto& [path, change] : get_descendants(view.changes, directory.path)) {
-    if (change.source == FileSource::output && change.version > view.published_position) throw RetryRequest{};
+  if (!view.get_role().is_writer() || !access.caller.can_wait) return;
+  for (const auto& [path, change] : view.get_overlay().list_descendants(directory.path)) {
+    if (change.source == FileSource::output && change.version > view.get_output_resolver().get_published_position())
+      throw RetryRequest{};
   }
 }
 
@@ -84,10 +87,8 @@ void wait_for_outputs_below(FileView& view, const FileState& directory, const Ac
 bool create_output_directory(FileView& view, RealFiles& real_files, const std::string& path, pid_t pid) {
   if (path.empty()) return true;
   if (const FileAttributes real = read_attributes(path); real.exists()) return real.is_directory();
-  const auto change = view.changes.find(path);
-  if (change == view.changes.end() || change->second.source != FileSource::program ||
-      !view.usages[path].holds_outputs || has_link_above(path) ||
-      !create_output_directory(view, real_files, get_parent_path(path), pid)) {
+  if (!view.get_overlay().has_source(path, FileSource::program) || !view.get_usages().use_path(path).is_above_output ||
+      has_link_above(path) || !create_output_directory(view, real_files, get_parent_path(path), pid)) {
     return false;
   }
   real_files.check_epoch();
@@ -99,21 +100,14 @@ bool create_output_directory(FileView& view, RealFiles& real_files, const std::s
 
 /// The program learns the attributes of `file`. If it is an output, a repeat on another machine needs them too.
 void record_output_attributes(FileView& view, const FileState& file, const Access& access) {
-  if (file.source == FileSource::output && view.role.is_writer() && !is_task(access))
-    view.records.record_output(view.get_content_key(file), file);
-}
-
-VisibleTime get_visible_time(const FileView& view, const FileState& file) {
-  constexpr std::int64_t max_clock_offset = 60 * nanoseconds_per_second;  // A task has set any later time.
-  const auto [time, min_real_time, max_real_time] = view.has_exact_times ? file.visible_time : VisibleTime{};
-  return {time, view.missing_outputs.contains(file.first_path) ? 0 : min_real_time,
-          std::min(max_real_time, get_file_time() + max_clock_offset)};
+  if (file.source == FileSource::output && view.get_role().is_writer() && !is_task(access))
+    view.get_records().record_output(view.get_content_key(file), file);
 }
 
 /// The writer's program keeps seeing the real inode of an output, although the journal has got a copy at its first
 /// read.
 FileState locate_real_output(const FileView& view, FileState file, bool is_for_task) {
-  if (file.source != FileSource::output || is_for_task || !view.role.is_writer() || !has_kept_content(file))
+  if (file.source != FileSource::output || is_for_task || !view.get_role().is_writer() || !has_kept_content(file))
     return file;
   if (const FileAttributes real = read_attributes(file.path); real == file && real.inode == file.inode)
     file.location = file.path;
@@ -144,6 +138,29 @@ std::uint64_t read_inode(const std::string& path) {
   return status.st_ino;
 }
 
+bool is_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0; }
+bool is_exclusive(int flags) { return (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL); }
+
+/// Throws the errors of open(2) that follow from the kind of `file`, which is not direct.
+OpenRoute select_route(const FileState& file, bool has_trailing_slash, int flags, const Access& access) {
+  if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
+  if (file.exists() && is_exclusive(flags)) throw_errno(EEXIST);
+  if (file.is_directory() || has_trailing_slash) {
+    if (is_writing(flags) || (flags & O_CREAT) != 0) throw_errno(EISDIR);
+    return OpenRoute::directory;
+  }
+  if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
+  if (file.kind == FileKind::fifo) return OpenRoute::fifo;
+  if ((flags & O_PATH) != 0) return OpenRoute::lookup;
+  if (file.kind == FileKind::symlink) throw_errno(ELOOP);
+  if (!is_writing(flags) && (file.exists() || (is_task(access) && file.source == FileSource::output)))
+    return OpenRoute::read;
+  const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+  if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program)))
+    return OpenRoute::deferred;
+  return is_task(access) ? OpenRoute::task_write : OpenRoute::program_write;
+}
+
 /// An upgrade of `reprise` does not change a script that calls it.
 bool is_own_executable(const std::string& path) {
   std::error_code ignored;
@@ -168,20 +185,20 @@ FileState FileCalls::resolve_name(const std::string& path, const Access& access)
 
 FileState FileCalls::find_existing_file(const std::string& path, bool should_follow, const Access& access) {
   FileState file = resolve_path(path, should_follow, access);
-  view_.record_lookup(file, access);
+  record_lookup(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   return file;
 }
 
 Descriptor FileCalls::open_directory(const FileState& directory, int flags, const Access& access) {
   // The inode would change from that of a proxy once a task has created the real directory.
-  if (view_.role.is_writer() && access.caller.scope == Scope::program)
+  if (role_.is_writer() && access.caller.scope == Scope::program)
     create_output_directory(view_, editor_.get_real_files(), directory.path, access.pid);
   return open_path(locate_directory(directory), flags);
 }
 
 std::string FileCalls::locate_directory(const FileState& directory) {
-  if (view_.role.is_writer() && is_real_directory(directory.path)) return directory.path;
+  if (role_.is_writer() && is_real_directory(directory.path)) return directory.path;
   return editor_.get_directory_attributes().get_proxy(directory);
 }
 
@@ -195,51 +212,50 @@ void FileCalls::check_directory_is_writable(const FileState& file) {
 }
 
 void FileCalls::refuse_task_change(const std::string& path, const std::string& message) {
-  if (!view_.role.is_sequential) {
+  if (!role_.is_sequential) {
     throw Error(fmt::format("{}; declare an output file, return the data from the task, or name the file in {}",
                             message, direct_paths_variable));
   }
-  view_.journal.write_note(view_.get_note_name("task", path), 1);
+  view_.get_journal().write_note(view_.get_note_name("task", path), 1);
 }
 
 FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_removal) {
   if (is_direct(file)) return reply_directly(file);
   // The task may see the path as it was before the program wrote it.
-  const auto change = view_.changes.find(file.path);
-  const bool has_program_file = change != view_.changes.end() && !change->second.location.empty();
+  const OverlayEntry* change = overlay_.find_entry(file.path);
+  const bool has_program_file = change != nullptr && !change->location.empty();
   if (has_program_file || (file.source == FileSource::program && file.exists())) {
     refuse_task_change(file.path, fmt::format("a task changes {}, which code outside tasks has written",
                                               view_.format_path(file.path)));
     return reply_directly(file);
   }
-  editor_.forget_absence(file.path);
+  view_.get_task_states().forget_absence(file.path);
   // The removal or the replacement of a directory fails unless it is empty.
   if (std::error_code ignored; !file.is_directory() || fs::is_empty(file.path, ignored))
-    view_.records.get_repeated_inputs().record_task_change(file);
-  const bool has_later_change = view_.states_for_tasks.contains(file.path) && !file.exists() &&
-                                change != view_.changes.end() && change->second.kind != FileKind::absent;
+    view_.get_records().get_repeated_inputs().record_task_change(file);
+  const bool has_later_change = view_.get_task_states().get_states().contains(file.path) && !file.exists() &&
+                                change != nullptr && change->kind != FileKind::absent;
   if (is_removal) {
-    view_.changes.erase(file.path);
-    view_.usages.erase(file.path);
+    overlay_.remove_entry(file.path);
+    view_.get_usages().forget_path(file.path);
     return reply_directly(file);
   }
-  view_.announce_directories(file.path, view_.skipped_position);
+  view_.get_path_notes().record_absent_directories(file.path, view_.get_skipped_position());
   fs::create_directories(get_parent_path(file.path) + '/');
-  if (!has_later_change) view_.changes[file.path] = {FileSource::task};
+  if (!has_later_change) overlay_.set_entry(file.path, {FileSource::task});
   return reply_directly(file);
 }
 
 std::string FileCalls::format_descriptor(const std::string& descriptor_path) const {
   const std::string location = fs::read_symlink(descriptor_path);
-  if (!is_within(location, view_.options.private_directory)) return view_.format_path(location);
+  if (!is_within(location, options_.private_directory)) return view_.format_path(location);
   const FileId id = read_file_id(descriptor_path);
-  const auto change =
-      std::ranges::find_if(view_.changes, [&](const auto& entry) { return read_file_id(entry.second.location) == id; });
-  return change != view_.changes.end() ? view_.format_path(change->first) : "a removed file";
+  const auto path = overlay_.find_path([&](const OverlayEntry& entry) { return read_file_id(entry.location) == id; });
+  return path ? view_.format_path(*path) : "a removed file";
 }
 
 void FileCalls::add_task_descriptor(const std::string& descriptor_path, const Access& access) {
-  if (view_.role.are_launches_synchronous) return;
+  if (role_.are_launches_synchronous) return;
   TaskReads& reads = editor_.get_task_reads();
   const FileId id = read_file_id(descriptor_path);
   const std::string name = format_descriptor(descriptor_path);
@@ -254,7 +270,7 @@ void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64
   editor_.get_task_reads().add_read_mapping(
       access.pid, address,
       {read_file_id(descriptor_path), end_offset,
-       is_within(location, view_.options.private_directory) ? "a mapped file" : view_.format_path(location)});
+       is_within(location, options_.private_directory) ? "a mapped file" : view_.format_path(location)});
 }
 
 void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& access) {
@@ -264,13 +280,14 @@ void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& acc
 }
 
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
-  if (file.source == FileSource::program && (flags & O_PATH) == 0) view_.require_content(file, access);
+  if (file.source == FileSource::program && (flags & O_PATH) == 0) require_content(view_, file, access);
   if (const std::string* placeholder = attributes_.find_placeholder(file)) return open_path(*placeholder, flags);
   // The journal gets the content of an output only when the writer reads it.
-  const bool may_move = file.source == FileSource::output && !view_.role.is_writer() && !is_task(access);
+  const bool may_move = file.source == FileSource::output && !role_.is_writer() && !is_task(access);
   // A look-up must show the inode that an earlier open has got, as xz verifies before it removes its input.
   const bool has_final_location = (flags & O_PATH) != 0 && file.source == FileSource::output &&
-                                  has_kept_content(file) && view_.usages[file.first_path].is_read_by_program &&
+                                  has_kept_content(file) &&
+                                  view_.get_usages().use_path(file.first_path).is_read_by_program &&
                                   !editor_.get_private_files().has_placeholder(view_.get_content_key(file));
   if ((!may_move || has_final_location) && !file.location.empty())
     return open_location(attributes_.locate_changed_file(locate_real_output(view_, file, is_task(access))), flags);
@@ -286,7 +303,7 @@ Descriptor FileCalls::open_content(const FileState& file, int flags) {
 
 // `cp`, for one, needs the inode that open_unread_file() has shown to the same caller.
 Descriptor FileCalls::open_visible_content(const FileState& file, int flags, bool is_for_task) {
-  const bool is_real = file.source == FileSource::output && (is_for_task || view_.role.is_writer()) &&
+  const bool is_real = file.source == FileSource::output && (is_for_task || role_.is_writer()) &&
                        attributes_.find_placeholder(file) == nullptr;
   if (!is_real) return open_content(file, flags);
   return open_location(attributes_.locate_changed_file(locate_real_output(view_, file, is_for_task)), flags);
@@ -301,73 +318,86 @@ Descriptor FileCalls::open_output(const FileState& file, int flags) {
     failure = std::current_exception();
   }
   // The writer may have removed or replaced the real file since it was resolved.
-  if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
+  if (view_.get_journal().read_new_entries(file.first_path)) throw RetryRequest{};
   if (failure) std::rethrow_exception(failure);
   return descriptor;
 }
 
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
-  const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
-  const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
-  const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
+  const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive(flags), access);
   if (is_direct(file)) return reply_directly(file);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
-  if (is_writing && !is_task(access)) copies_.verify_continued_file(file, flags);
-  if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
-  if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
-  if (file.exists() && is_exclusive) throw_errno(EEXIST);
-  if (file.is_directory() || path.ends_with('/')) {
-    if (is_writing || (flags & O_CREAT) != 0) throw_errno(EISDIR);
-    return {.descriptor = open_directory(file, flags, access)};
-  }
-  if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
-  if (file.kind == FileKind::fifo) {
-    if (file.source == FileSource::original && !is_task(access) && (flags & O_PATH) == 0) {
-      throw Error(fmt::format(
-          "code outside tasks opens the FIFO {}, which existed before the run, so all nodes and recoveries would share "
-          "its bytes. Remove it and create it inside the run, or name it in {} if that is harmless",
-          view_.format_path(file.path), direct_paths_variable));
-    }
-    if (view_.role.is_writer() && file.location != file.path && !is_task(access) && fifos_.move_unopened_fifo(file))
-      return open_file(path, flags, mode, access);
-    FileReply reply = reply_with_fifo(file);
-    reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags, access.pid) ? 1 : 0;
-    return reply;
-  }
-  if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
-  if (file.kind == FileKind::symlink) throw_errno(ELOOP);
-  if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && is_task(access) && file.source == FileSource::output)
-    return reply_with_reader(Outcome::done, open_output(view_.record_read(file, access), flags), file, access);
-  if (file.exists() && !is_writing)
-    return reply_with_reader(
-        Outcome::done, open_visible_content(view_.record_read(file, access), flags, is_task(access)), file, access);
-
-  if (!file.exists()) check_directory_is_writable(file);
-  const std::string* placeholder = attributes_.find_placeholder(file);
-  if (file.exists() && ::access((placeholder != nullptr ? *placeholder : file.location).c_str(), W_OK) != 0 &&
-      errno != ENOENT)
-    throw_errno(errno);
-  const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
-  if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
-    // A library may open a file that it then replaces without reading it, as HDF5 does.
-    Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
-    if (file.is_versioned()) editor_.get_private_files().keep_until_filled(view_.get_content_key(file));
-    record_output_attributes(view_, file, access);
-    deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
-    if (!is_task(access)) ++counters_.write_access_count;
-    return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
-  }
-  if (!is_task(access)) {
-    // A fast-forward writes many files within one tick of the file system's clock.
-    const std::int64_t tick_time = get_coarse_file_time();
-    FileReply reply = open_for_writing(file, flags, mode, access);
-    const std::int64_t time = get_file_time();
-    if (const VisibleTime visible_time = view_.create_visible_time(time, tick_time, time); visible_time.time != 0)
-      view_.changes[file.path].visible_time = visible_time;
-    return reply;
+  if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags);
+  if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) record_lookup(view_, file, access);
+  const OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
+  if (route >= OpenRoute::read && is_task(access) && file.exists()) editor_.announce_task_read(file);
+  if (route >= OpenRoute::deferred) check_file_is_writable(file);
+  switch (route) {
+    case OpenRoute::directory:
+      return {.descriptor = open_directory(file, flags, access)};
+    case OpenRoute::fifo:
+      return open_fifo(file, flags, access);
+    case OpenRoute::lookup:
+      return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
+    case OpenRoute::read:
+      return open_for_reading(file, flags, access);
+    case OpenRoute::deferred:
+      return open_deferred(file, flags, access);
+    case OpenRoute::program_write:
+      return open_for_program(file, flags, mode, access);
+    case OpenRoute::task_write:
+      break;
   }
   return prepare_direct_change(file);
+}
+
+FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& access) {
+  if (file.source == FileSource::original && !is_task(access) && (flags & O_PATH) == 0) {
+    throw Error(fmt::format(
+        "code outside tasks opens the FIFO {}, which existed before the run, so all nodes and recoveries would share "
+        "its bytes. Remove it and create it inside the run, or name it in {} if that is harmless",
+        view_.format_path(file.path), direct_paths_variable));
+  }
+  if (role_.is_writer() && file.location != file.path && !is_task(access) && fifos_.move_unopened_fifo(file))
+    return open_fifo(resolve_path(file.path, false, access), flags, access);
+  FileReply reply = reply_with_fifo(file);
+  reply.value = file.source == FileSource::program && fifos_.prepare_open(file, flags, access.pid) ? 1 : 0;
+  return reply;
+}
+
+FileReply FileCalls::open_for_reading(const FileState& file, int flags, const Access& access) {
+  const FileState content = record_read(view_, file, access);
+  Descriptor descriptor = is_task(access) && file.source == FileSource::output
+                              ? open_output(content, flags)
+                              : open_visible_content(content, flags, is_task(access));
+  return reply_with_reader(Outcome::done, std::move(descriptor), file, access);
+}
+
+void FileCalls::check_file_is_writable(const FileState& file) {
+  if (!file.exists()) return check_directory_is_writable(file);
+  const std::string* placeholder = attributes_.find_placeholder(file);
+  if (access((placeholder != nullptr ? *placeholder : file.location).c_str(), W_OK) != 0 && errno != ENOENT)
+    throw_errno(errno);
+}
+
+// A library may open a file that it then replaces without reading it, as HDF5 does.
+FileReply FileCalls::open_deferred(const FileState& file, int flags, const Access& access) {
+  Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
+  if (file.is_versioned()) editor_.get_private_files().keep_until_filled(view_.get_content_key(file));
+  record_output_attributes(view_, file, access);
+  deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
+  if (!is_task(access)) ++counters_.write_access_count;
+  return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
+}
+
+FileReply FileCalls::open_for_program(const FileState& file, int flags, mode_t mode, const Access& access) {
+  // A fast-forward writes many files within one tick of the file system's clock.
+  const std::int64_t tick_time = get_coarse_file_time();
+  FileReply reply = open_for_writing(file, flags, mode, access);
+  const std::int64_t time = get_file_time();
+  if (const VisibleTime visible_time = view_.create_visible_time(time, tick_time, time); visible_time.time != 0)
+    overlay_.set_visible_time(file.path, visible_time);
+  return reply;
 }
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
@@ -375,12 +405,12 @@ FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, c
   const FileId id = read_file_id(get_descriptor_path(descriptor));
   if (file.is_versioned()) copies_.add_reader(file, descriptor);
   if (file.visible_time.time != 0) counters_.has_visible_times = true;
-  if (file.visible_time.time != 0 || read_times_.contains(id)) read_times_[id] = get_visible_time(view_, file);
+  if (file.visible_time.time != 0 || read_times_.contains(id)) read_times_[id] = view_.get_visible_time(file);
   if (!is_task(access) && file.is_versioned()) {
     read_files_[id] = file;
   } else if (!is_task(access)) {
     read_files_.erase(id);
-  } else if (file.source != FileSource::task && !view_.role.are_launches_synchronous) {
+  } else if (file.source != FileSource::task && !role_.are_launches_synchronous) {
     // The task may keep the descriptor for later ones, which must see the copy.
     TaskReads& reads = editor_.get_task_reads();
     if (file.is_versioned() ? copies_.has_copy(file) : reads.is_open_for_writing(id))
@@ -399,7 +429,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     const bool is_append = (flags & (O_APPEND | O_TRUNC)) == O_APPEND;
     return {.descriptor = std::move(descriptor), .text = is_append ? file.location : "", .value = counters_.generation};
   }
-  if (view_.role.is_writer() && file.source == FileSource::original && is_irreplaceable(file.path)) {
+  if (role_.is_writer() && file.source == FileSource::original && is_irreplaceable(file.path)) {
     throw Error(
         fmt::format("code outside tasks writes to {}, whose directory does not let a recovery replace it. Write "
                     "to a file in a directory of your own, and copy that after the run",
@@ -410,8 +440,8 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
   if (file.exists()) {
     if (file.is_versioned()) copies_.check_task_readers(file, access);
     // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
-    const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
-    const FileState source = is_truncated ? file : view_.require_content(file, access);
+    const bool is_unread = !view_.get_usages().use_path(file.first_path).is_read() && !copies_.has_reader(file);
+    const FileState source = is_truncated ? file : require_content(view_, file, access);
     if (is_unread) descriptor = editor_.adopt_original(file, access, flags);
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
@@ -426,14 +456,14 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     });
   }
   // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
-  if (is_truncated) view_.records.forget_lookup(file.path);
+  if (is_truncated) view_.get_records().forget_lookup(file.path);
   return {.descriptor = std::move(descriptor)};
 }
 
 Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& access) {
   const FileAttributes attributes = attributes_.get_attributes(file);
   const Descriptor content = (flags & O_TRUNC) == 0 ? open_location(file, O_RDONLY) : Descriptor();
-  if (view_.role.is_writer()) copies_.keep_inode(file);
+  if (role_.is_writer()) copies_.keep_inode(file);
   Descriptor descriptor;
   editor_.replace_file(file, access, false, [&](const std::string& location) {
     descriptor = open_path(location, flags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
@@ -442,7 +472,7 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
       require_unchanged(file, read_attributes(content));
       fchmod(descriptor.get(), S_IRUSR | S_IWUSR);
     }
-    if (view_.role.is_writer()) copy_access_rights(file.path, location);
+    if (role_.is_writer()) copy_access_rights(file.path, location);
     set_attributes(get_descriptor_path(descriptor), attributes);
   });
   return descriptor;
@@ -468,7 +498,7 @@ FileStatus FileCalls::get_descriptor_status(const std::string& descriptor_path) 
 }
 
 void FileCalls::add_staged_mode(const Path& path) {
-  const bool is_staged = is_within(path.native(), get_parent_path(view_.options.backup_directory) + "/staging") ||
+  const bool is_staged = is_within(path.native(), get_parent_path(options_.backup_directory) + "/staging") ||
                          std::ranges::any_of(path, [](const Path& name) {
                            return name.native().starts_with(hidden_name_prefix) && name.extension() == ".tmp";
                          });
@@ -511,17 +541,15 @@ FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
 }
 
 FileState FileCalls::find_open_file(const FileState& opened, const Access& access) {
-  const auto is_same_file = [&, key = view_.get_content_key(opened)](const auto& entry) {
-    const FileView::Change& change = entry.second;
+  const auto is_same_file = [&, key = view_.get_content_key(opened)](const OverlayEntry& change) {
     return change.kind != FileKind::absent &&
            (change.copied_key == key || (change.first_path == opened.first_path && change.version == opened.version));
   };
-  auto change = view_.changes.find(opened.path);
-  if (is_task(access) || change == view_.changes.end() || change->second.source == FileSource::task ||
-      is_same_file(*change))
+  const OverlayEntry* change = overlay_.find_entry(opened.path);
+  if (is_task(access) || change == nullptr || change->source == FileSource::task || is_same_file(*change))
     return resolve_path(opened.path, false, access);
-  change = std::ranges::find_if(view_.changes, is_same_file);
-  return change != view_.changes.end() ? resolve_path(std::string(change->first), false, access) : FileState{};
+  const std::optional<std::string> path = overlay_.find_path(is_same_file);
+  return path ? resolve_path(*path, false, access) : FileState{};
 }
 
 Descriptor FileCalls::copy_removed_file(const FileState& opened, FileId id, int flags, const Access& access) {
@@ -531,7 +559,7 @@ Descriptor FileCalls::copy_removed_file(const FileState& opened, FileId id, int 
       descriptor_path = fmt::format("/proc/{}/fd/{}", access.pid, file.descriptor);
   }
   // A placeholder may lack the content.
-  if (opened.link_count > 1 || is_within(fs::read_symlink(descriptor_path).native(), view_.options.private_directory)) {
+  if (opened.link_count > 1 || is_within(fs::read_symlink(descriptor_path).native(), options_.private_directory)) {
     throw Error(fmt::format("the program first writes to the open file {} after it has removed or replaced it",
                             view_.format_path(opened.path)));
   }
@@ -546,7 +574,7 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   const auto entry = read_files_.find(id);
   if (entry == read_files_.end() || is_task(access)) return {};
   const bool is_lock = separation != Separation::attributes;
-  if (is_lock && view_.role.is_writer()) return {};  // Its lock also excludes other jobs.
+  if (is_lock && role_.is_writer()) return {};  // Its lock also excludes other jobs.
   const FileState file = find_open_file(entry->second, access);
   if (!file.is_versioned() || file.kind != FileKind::regular) return {.value = 1};
   PrivateFiles& private_files = editor_.get_private_files();
@@ -557,10 +585,10 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
     return {.value = 1};
   if (is_lock) {
     private_files.get_placeholder(key, attributes_.get_attributes(file), true);
-  } else if (read_file_id(attributes_.prepare_change(file, access)) == id && view_.role.is_writer()) {
+  } else if (read_file_id(attributes_.prepare_change(file, access)) == id && role_.is_writer()) {
     return {};
   }
-  Descriptor descriptor = open_content(view_.require_content(file, access), flags);
+  Descriptor descriptor = open_content(require_content(view_, file, access), flags);
   const FileId new_id = read_file_id(get_descriptor_path(descriptor));
   if (new_id == id) return {};
   if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
@@ -572,7 +600,7 @@ FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
   if (deferred == deferred_files_.end()) return {};
   FileState file = find_open_file(deferred->second, access);
   file.linked_path = deferred->second.linked_path;
-  if (file.is_versioned() && file.exists()) open_content(view_.record_read(file, access), O_PATH);
+  if (file.is_versioned() && file.exists()) open_content(record_read(view_, file, access), O_PATH);
   return {};
 }
 
@@ -584,8 +612,7 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   const FileState file = find_open_file(deferred->second, access);
   if (file.kind != FileKind::regular && (flags & precaution_flag) != 0) return {};
   // SQLite opens a database for writing, although a task only queries it.
-  if ((flags & read_lock_flag) != 0 && is_task(access) && file.source == FileSource::program &&
-      !view_.role.is_sequential)
+  if ((flags & read_lock_flag) != 0 && is_task(access) && file.source == FileSource::program && !role_.is_sequential)
     return {};
   flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
@@ -603,32 +630,30 @@ void FileCalls::check_task_write(const std::string& descriptor_path) {
   if (const auto deferred = deferred_files_.find(id); is_read_only && deferred != deferred_files_.end())
     refuse_write(deferred->second.path);
   const std::string location = fs::read_symlink(descriptor_path);
-  if (const auto change = view_.changes.find(location);
-      change != view_.changes.end() && change->second.location == location)
+  if (const OverlayEntry* change = overlay_.find_entry(location); change != nullptr && change->location == location)
     refuse_write(location);
-  if (!is_within(location, view_.options.private_directory)) return;
-  for (const auto& [path, change] : view_.changes) {
+  if (!is_within(location, options_.private_directory)) return;
+  for (const auto& [path, change] : overlay_.get_entries()) {
     if (!change.location.empty() && read_file_id(change.location) == id) refuse_write(path);
   }
 }
 
 void FileCalls::check_failed_write(const std::string& descriptor_path, int error) const {
-  if (!is_within(fs::read_symlink(descriptor_path).native(), view_.options.private_directory)) return;
+  if (!is_within(fs::read_symlink(descriptor_path).native(), options_.private_directory)) return;
   throw_disk_error(error,
                    fmt::format("cannot write this node's copy of {} in {}: {}", format_descriptor(descriptor_path),
-                               view_.options.private_directory, std::generic_category().message(error)));
+                               options_.private_directory, std::generic_category().message(error)));
 }
 
 bool FileCalls::is_open_for_writing(const OpenFile& file) const {
   if (deferred_files_.contains(file.id)) return true;
-  const auto change = view_.changes.find(file.path);
-  return file.is_writable && (is_within(file.path, view_.options.private_directory) ||
-                              (change != view_.changes.end() && change->second.source == FileSource::program));
+  return file.is_writable &&
+         (is_within(file.path, options_.private_directory) || overlay_.has_source(file.path, FileSource::program));
 }
 
 FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
   const FileState file = resolve_path(path, should_follow(flags), access);
-  view_.record_lookup(file, access);
+  record_lookup(view_, file, access);
   if (file.size == unknown_size) {
     throw Error(fmt::format("code outside tasks looks up the output {}, which only the machine of a former rank 0 has",
                             view_.format_path(file.path)));
@@ -643,20 +668,20 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   }
   if (file.is_directory())
     return {.descriptor = open_directory(file, O_PATH, access),
-            .status = {.visible_time = get_visible_time(view_, file)}};
+            .status = {.visible_time = view_.get_visible_time(file)}};
   const bool is_program_file = file.source == FileSource::program && file.kind == FileKind::regular;
   if (is_changing && is_program_file) pin_visible_time(view_, file.path, file.modification_time);
   if (is_changing && is_program_file)
     editor_.get_task_reads().add_change(read_file_id(file.location), access.caller.position);
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
-  if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
+  if (is_changing && file.source != FileSource::program && !role_.is_writer())
     return {.descriptor = create_memory_file({})};
   const FileAttributes attributes = attributes_.get_attributes(file);
   const bool may_change = (is_version && file.source == FileSource::original) || (is_program_file && is_task(access));
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {may_change, attributes.mode, attributes.size, attributes.modification_time,
-                     copies_.count_links(file), get_visible_time(view_, file)}};
+                     copies_.count_links(file), view_.get_visible_time(file)}};
 }
 
 FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_t mode, const Access& access) {
@@ -688,7 +713,7 @@ FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int 
     std::error_code ignored;
     const std::string real_path = fs::weakly_canonical(path, ignored);
     const auto is_named = [&](const std::string& direct_path) { return is_within(real_path, direct_path); };
-    if (std::ranges::none_of(view_.options.direct_paths, is_named)) refuse_static_program(path, path, access);
+    if (std::ranges::none_of(options_.direct_paths, is_named)) refuse_static_program(path, path, access);
     return {.outcome = Outcome::direct};
   }
   FileState file = resolve_path(path, true, access);
@@ -704,18 +729,18 @@ FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int 
   const bool is_generated = file.source != FileSource::original;
   if (is_task(access) && file.source == FileSource::program)
     editor_.get_task_reads().add_reader(read_file_id(file.location), view_.format_path(file.path), access, true);
-  if (file.source == FileSource::output) file = view_.require_content(file, access);
+  if (file.source == FileSource::output) file = require_content(view_, file, access);
   if (flags == X_OK) refuse_static_program(file.path, file.location, access);
   if (flags != 0 && file.source == FileSource::original && file.kind == FileKind::regular &&
       ::access(file.location.c_str(), R_OK | X_OK) == 0 && !is_own_executable(file.location))
-    view_.record_read(file, access, InputUse::execution);
+    record_read(view_, file, access, InputUse::execution);
   if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path && !has_placeholder) {
     return {.text = kernel_id == read_file_id(file.path) ? "" : file.path, .value = is_generated};
   }
-  const FileState content = view_.require_content(file, access);
+  const FileState content = require_content(view_, file, access);
   const auto libraries = list_origin_libraries(view_, content, access);
   const std::string root = editor_.get_private_files().allocate_location();
   const std::string directory = libraries.empty() ? root : root + get_parent_path(file.path);
@@ -734,15 +759,15 @@ FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int 
 FileReply FileCalls::canonicalize_path(const std::string& path, const Access& access) {
   const FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
-  if (!file.is_directory()) view_.record_lookup(file, access);
+  if (!file.is_directory()) record_lookup(view_, file, access);
   if (!file.exists()) throw_errno(ENOENT);
   return {.text = file.path};
 }
 
 std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std::string& name, const Access& access) {
   const std::string path = directory.path + '/' + name;
-  const auto change = view_.changes.find(path);
-  const FileSource source = change != view_.changes.end() ? change->second.source : directory.source;
+  const OverlayEntry* change = overlay_.find_entry(path);
+  const FileSource source = change != nullptr ? change->source : directory.source;
   // A task's look-up of an output shows the real file, once outputs are synchronous.
   if (source == FileSource::output && is_task(access)) return read_inode(path);
   try {
@@ -754,8 +779,8 @@ std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std:
     if (file.kind >= FileKind::special) return read_inode(reply_with_fifo(file).text);
     return read_attributes(open_unread_file(file, O_PATH, access)).inode;
   } catch (const RetryRequest&) {
-    if (source != FileSource::output || !view_.is_published_for_reader(path, access)) throw;
-    const FileState file{read_attributes(path), path, source, "", path, change->second.version};
+    if (source != FileSource::output || !view_.get_output_resolver().is_published_for_reader(path, access)) throw;
+    const FileState file{read_attributes(path), path, source, "", path, change->version};
     return read_attributes(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file)).inode;
   } catch (const std::system_error&) {  // The look-up would fail too.
     return 0;
@@ -771,7 +796,7 @@ FileReply FileCalls::list_directory(const std::string& path, int flags, const Ac
   if (directory.is_directory()) {
     Access listing_access = access;
     listing_access.caller.is_import = (flags & O_NOCTTY) != 0;
-    const std::map<std::string, FileKind> entries = view_.list_directory(directory, listing_access);
+    const std::map<std::string, FileKind> entries = list_entries(view_, directory, listing_access);
     const bool is_sorted = (flags & O_NONBLOCK) != 0 && entries.size() > max_unsorted_entry_count;
     for (const auto& [name, kind] : entries)
       append_directory_record(records, name, kind, is_sorted ? 0 : find_entry_inode(directory, name, access));
@@ -786,7 +811,7 @@ FileReply FileCalls::list_directory(const std::string& path, int flags, const Ac
 FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t mode, const Access& access) {
   const FileState file = resolve_name(path, access);
   if (is_direct(file)) return reply_directly(file);
-  view_.record_lookup(file, access);
+  record_lookup(view_, file, access);
   if (file.exists()) throw_errno(EEXIST);
   if (is_task(access)) return prepare_direct_change(file);
   check_directory_is_writable(file);
@@ -800,7 +825,7 @@ FileReply FileCalls::make_special_file(const std::string& path, mode_t mode, con
   if (!S_ISFIFO(mode) || is_task(access) || is_direct(file))
     return file.exists() ? reply_directly(file) : prepare_direct_change(file);
   // The processes of several nodes would take each other's bytes from one FIFO.
-  view_.record_lookup(file, access);
+  record_lookup(view_, file, access);
   if (file.exists()) throw_errno(EEXIST);
   if (path.ends_with('/')) throw_errno(ENOENT);
   check_directory_is_writable(file);
@@ -822,7 +847,7 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
   if (path.ends_with('/') && !file.is_directory()) throw_errno(ENOTDIR);
   if (is_task(access)) return prepare_direct_change(file, true);
   if (file.is_directory() != ((flags & AT_REMOVEDIR) != 0)) throw_errno(file.is_directory() ? EISDIR : ENOTDIR);
-  if (file.is_directory() && !view_.list_directory(file, access).empty()) throw_errno(ENOTEMPTY);
+  if (file.is_directory() && !list_entries(view_, file, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(file);
   editor_.remove_entry(file, access);
   return {};
@@ -833,12 +858,12 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   const FileState source = resolve_name(old_path, access);
   const FileState destination = resolve_name(new_path, access);
   if (ends_with_dots(old_path) || ends_with_dots(new_path)) throw_errno(EBUSY);
-  view_.record_lookup(source, access);
+  record_lookup(view_, source, access);
   if (!source.exists() && !is_direct(source)) throw_errno(ENOENT);
   if (!is_direct(source) && !source.is_directory() && (old_path.ends_with('/') || new_path.ends_with('/')))
     throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
-    if (source.is_directory()) view_.records.get_repeated_inputs().record_task_change(source);
+    if (source.is_directory()) view_.get_records().get_repeated_inputs().record_task_change(source);
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);
@@ -848,13 +873,13 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if (is_direct(source) || !are_on_same_mount(source.path, destination.path)) throw_errno(EXDEV);
   if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
   if (is_direct(destination)) return move_to_direct_path(source, destination.path, flags, access);
-  if (flags != 0) view_.record_lookup(destination, access);
+  if (flags != 0) record_lookup(view_, destination, access);
   if (flags != 0 && destination.exists()) throw_errno(EEXIST);
   if (source.path == destination.path || are_hard_links(view_, source, destination)) return {};
   if (is_within(destination.path, source.path)) throw_errno(EINVAL);
   if (destination.exists() && destination.is_directory() != source.is_directory())
     throw_errno(source.is_directory() ? ENOTDIR : EISDIR);
-  if (destination.is_directory() && !view_.list_directory(destination, access).empty()) throw_errno(ENOTEMPTY);
+  if (destination.is_directory() && !list_entries(view_, destination, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(source);
   check_directory_is_writable(destination);
   resolve_tree(view_, editor_, source, access);
@@ -869,7 +894,7 @@ FileReply FileCalls::move_to_direct_path(const FileState& source, const std::str
   check_directory_is_writable(source);
   const std::string location =
       fmt::format("{}/{}new-{:x}", get_parent_path(path), hidden_name_prefix, std::random_device()());
-  copy_file(view_.record_read(source, access).location, location, view_.format_path(source.path));
+  copy_file(record_read(view_, source, access).location, location, view_.format_path(source.path));
   if (renameat2(AT_FDCWD, location.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
     const int error = errno;
     unlink(location.c_str());
@@ -889,7 +914,7 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
     return reply_directly(source, destination);
   }
   if (is_task(access) || is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
-  view_.record_lookup(destination, access);
+  record_lookup(view_, destination, access);
   if (destination.exists()) throw_errno(EEXIST);
   if (new_path.ends_with('/')) throw_errno(ENOENT);
   if (!are_on_same_mount(source.path, destination.path)) throw_errno(EXDEV);
@@ -902,7 +927,7 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
 
 FileReply FileCalls::make_symlink(const std::string& path, const std::string& content, const Access& access) {
   const FileState file = resolve_name(path, access);
-  view_.record_lookup(file, access);
+  record_lookup(view_, file, access);
   if (file.exists()) throw_errno(EEXIST);
   if (path.ends_with('/') && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || is_task(access)) return prepare_direct_change(file);
@@ -926,7 +951,7 @@ FileReply FileCalls::declare_input(const std::string& path, const Access& access
   FileState file = find_existing_file(path, true, access);
   if (is_direct(file)) file = view_.find_original(fs::canonical(file.path));
   if (file.kind != FileKind::regular) throw_errno(file.is_directory() ? EISDIR : EINVAL);
-  view_.record_read(file, access, InputUse::declaration);
+  record_read(view_, file, access, InputUse::declaration);
   return {};
 }
 

@@ -16,6 +16,19 @@ struct FileReply {
   FileStatus status{};
 };
 
+/// Where an `open` goes, unless the path is direct, which the caller opens itself. The first route that applies counts.
+enum class OpenRoute : std::uint8_t {
+  directory,  ///< The real directory on the writer, and otherwise an empty proxy.
+  fifo,       ///< The caller opens this node's FIFO itself. See ProgramFifos.
+  lookup,     ///< O_PATH. As look_up_file().
+  read,       ///< The FileState::location. An original becomes an input: see record_read().
+  /// O_RDWR on a file that the caller does not own, but may only read. The descriptor is read-only until its first
+  /// write takes one of the next two routes.
+  deferred,
+  program_write,  ///< The real file on the writer, and otherwise a private copy. See ViewEditor and CopiedFiles.
+  task_write      ///< The task opens the real path itself, unless the program has written that.
+};
+
 /// The path calls of the C library on a view, with their POSIX errors as std::system_error. Paths are absolute.
 /// Operation describes the parameters. A task's changes go directly to the real files.
 class FileCalls {
@@ -23,6 +36,7 @@ class FileCalls {
   FileCalls(FileView& view, ViewEditor& editor, CopiedFiles& copies, AttributeChanges& attributes, Counters& counters)
       : view_(view), editor_(editor), copies_(copies), attributes_(attributes), counters_(counters) {}
 
+  /// Resolves `path` in the FileView, and then takes its OpenRoute.
   FileReply open_file(const std::string& path, int flags, mode_t mode, const Access& access);
   FileReply look_up_file(const std::string& path, int flags, bool is_changing, const Access& access);
   FileReply change_attributes(const std::string& path, int flags, mode_t mode, const Access& access);
@@ -100,6 +114,12 @@ class FileCalls {
   /// Does nothing unless `id` is that of an original or an output that the program has opened.
   FileReply separate_descriptor(FileId id, int flags, Separation separation, const Access& access);
   FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
+  FileReply open_fifo(const FileState& file, int flags, const Access& access);
+  FileReply open_for_reading(const FileState& file, int flags, const Access& access);
+  FileReply open_deferred(const FileState& file, int flags, const Access& access);
+  void check_file_is_writable(const FileState& file);
+  /// As open_for_writing(), and gives the file the VisibleTime of this call.
+  FileReply open_for_program(const FileState& file, int flags, mode_t mode, const Access& access);
   FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
   Descriptor open_copy(const FileState& file, int flags, const Access& access);
   /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
@@ -107,6 +127,9 @@ class FileCalls {
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
 
   FileView& view_;
+  const ViewOptions& options_ = view_.get_options();
+  const ViewRole& role_ = view_.get_role();
+  Overlay& overlay_ = view_.get_overlay();
   ViewEditor& editor_;
   CopiedFiles& copies_;
   AttributeChanges& attributes_;

@@ -163,13 +163,13 @@ void FileServer::stop_serving() {
 }
 
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
-  if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
+  if (role_.is_writer() && role_.epoch == final_epoch) {
     copies_.restore_inodes();
     outputs_.separate_skipped_outputs();
-    if (!has_succeeded || !view_.journal.is_created()) return;
+    if (!has_succeeded || !journal_.is_created()) return;
     remove_abandoned_names(view_, editor_.get_real_files(), repeated_epochs_.list_epochs());
-    view_.journal.record_success(final_epoch);
-  } else if (has_succeeded && view_.journal.is_created()) {
+    journal_.record_success(final_epoch);
+  } else if (has_succeeded && journal_.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
 } catch (const RetryRequest&) {  // A later invocation writes the files.
@@ -203,7 +203,7 @@ void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure,
 
 bool FileServer::sync_journal() try {
   std::unique_lock lock(view_mutex_);
-  const auto sync_entries = view_.journal.prepare_sync();
+  const auto sync_entries = journal_.prepare_sync();
   lock.unlock();
   sync_entries();
   return true;
@@ -238,7 +238,7 @@ void FileServer::serve_requests() {
     if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);
     perform_maintenance();
     // Only a fast-forward installs its copies.
-    const bool needs_space = !view_.role.is_executing && editor_.get_private_files().has_copies();
+    const bool needs_space = !role_.is_executing && editor_.get_private_files().has_copies();
     timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
   }
 }
@@ -248,12 +248,12 @@ void FileServer::check_unserved_program() const {
 }
 
 void FileServer::perform_maintenance() {
-  if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
+  if (!role_.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
   const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
   lock.unlock();
-  if (!kept_checkpoints.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
-    view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_checkpoints.front().position);
+  if (!kept_checkpoints.empty() && role_.is_writer() && options_.has_other_machines())
+    options_.writer_notes->drop_expired_notes(role_.epoch, kept_checkpoints.front().position);
   try {
     repeated_epochs_.record_command();
     copies_.publish_original_sizes();
@@ -263,7 +263,7 @@ void FileServer::perform_maintenance() {
     copies_.update_prefixes();
     if (kept_checkpoints.empty()) return;
     editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
-    view_.journal.release_contents(kept_checkpoints);
+    journal_.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
   } catch (const std::exception&) {  // The contents only take up space.
   } catch (const RetryRequest&) {    // A later epoch has a writer.
@@ -294,7 +294,7 @@ void FileServer::serve_connection(const Descriptor& connection) {
                        .is_node_disk_full = is_node_disk_full(is_space_error(error_number))});
     }
   } catch (const std::exception& error) {
-    const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
+    const bool is_mismatch = !role_.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
                      dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
@@ -305,19 +305,19 @@ void FileServer::serve_connection(const Descriptor& connection) {
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
   if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
-  counters_->has_polled_paths = view_.records.get_log().has_polled_paths();
+  counters_->has_polled_paths = records_.get_log().has_polled_paths();
   if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
 }
 
 bool FileServer::is_node_disk_full(bool has_space_error) const {
-  const std::string node_directory = get_parent_path(view_.options.backup_directory);
+  const std::string node_directory = get_parent_path(options_.backup_directory);
   std::error_code error;
   const std::uint64_t free_bytes = std::filesystem::space(node_directory, error).available;
   // A failed copy for tasks is reported only when one reads it, as another kind of error.
   if (!has_space_error && (error || free_bytes >= reserved_copy_bytes)) return false;
-  if (!view_.role.is_writer() || is_installing_) return true;
-  const std::string& working_directory = view_.options.working_directory;
+  if (!role_.is_writer() || is_installing_) return true;
+  const std::string& working_directory = options_.working_directory;
   return read_file_id(node_directory).first != read_file_id(working_directory).first &&
          free_bytes < std::filesystem::space(working_directory, error).available;
 }
@@ -343,7 +343,7 @@ std::string FileServer::get_absolute_path(const Request& request, std::size_t in
 
 std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
   const std::string link = get_peer_descriptor_path(pid, descriptor);
-  if (descriptor == AT_FDCWD && !view_.role.is_writer()) {
+  if (descriptor == AT_FDCWD && !role_.is_writer()) {
     if (const std::string* path = editor_.get_private_files().find_entered_directory(read_file_id(link))) return *path;
   }
   std::error_code error;
@@ -358,10 +358,8 @@ std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
 
 void FileServer::apply_next_role() {
   if (const std::scoped_lock lock(command_mutex_); next_role_) {
-    has_real_files_ |= view_.role.is_writer() && editor_.get_change_count() != 0;
-    view_.role = *std::exchange(next_role_, std::nullopt);
-    view_.journal.select_start(view_.role.epoch, {view_.role.start_position, view_.role.start_epoch});
-    view_.published_position = 0;
+    has_real_files_ |= role_.is_writer() && editor_.get_change_count() != 0;
+    view_.set_role(*std::exchange(next_role_, std::nullopt));
     has_awaited_outputs_ = false;
   }
 }
@@ -382,7 +380,7 @@ void FileServer::update_position(Caller& caller) {
 void FileServer::record_task_message(const Request& request) {
   const Caller& caller = request.caller;
   task_message_position_ = std::max({task_message_position_, caller.position, caller.running_positions.last});
-  if (request.flags != 0 || view_.role.are_launches_synchronous) return;
+  if (request.flags != 0 || role_.are_launches_synchronous) return;
   if (has_program_process(getpid(), request.pid, address_, request.value != 0))
     throw LaunchConflictError("a task may be using a process of the program, which sees the program's later changes");
 }
@@ -392,17 +390,16 @@ void FileServer::prepare_context_change(ContextPart part, const Access& access) 
     (part == ContextPart::umask ? umask_change_position_ : directory_change_position_) = access.caller.position;
     return;
   }
-  if (part != ContextPart::directory || access.pid != view_.issuing_pid || view_.role.has_single_worker) return;
-  const auto created =
-      std::ranges::find(view_.changes, FileSource::task, [](const auto& entry) { return entry.second.source; });
-  if (created != view_.changes.end()) {
+  if (part != ContextPart::directory || access.pid != view_.get_issuing_pid() || role_.has_single_worker) return;
+  if (const auto path =
+          overlay_.find_path([](const OverlayEntry& entry) { return entry.source == FileSource::task; })) {
     throw Error(
         fmt::format("a task changes the working directory, which needs one worker on each node. A restart "
                     "would find {}, which a task has created, so remove that and pass --workers 1",
-                    view_.format_path(created->first)));
+                    view_.format_path(*path)));
   }
   constexpr const char* cause = "a task changes the working directory";
-  if (!view_.role.are_launches_synchronous) throw LaunchConflictError(cause);
+  if (!role_.are_launches_synchronous) throw LaunchConflictError(cause);
   throw WorkerConflictError(cause);
 }
 
@@ -425,7 +422,7 @@ std::uint64_t FileServer::find_context_change(const Request& request) const {
 
 void FileServer::check_task_context(const Request& request) const {
   const Caller& caller = request.caller;
-  if (caller.scope == Scope::task && !view_.role.are_launches_synchronous &&
+  if (caller.scope == Scope::task && !role_.are_launches_synchronous &&
       find_context_change(request) > caller.position) {
     throw LaunchConflictError(
         fmt::format("a task uses {}, and the program has changed the environment, the working directory or the umask "
@@ -437,7 +434,7 @@ void FileServer::check_task_context(const Request& request) const {
 FileReply FileServer::handle_request(Request request) {
   apply_next_role();
   Caller& caller = request.caller;
-  if (caller.can_wait) view_.issuing_pid = request.pid;
+  if (caller.can_wait) view_.set_issuing_pid(request.pid);
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
   update_position(caller);
   check_task_context(request);
@@ -462,7 +459,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_position:
       return {};
     case Operation::report_task_message:
-      if (request.pid == view_.issuing_pid) record_task_message(request);
+      if (request.pid == view_.get_issuing_pid()) record_task_message(request);
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value);
@@ -479,7 +476,7 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
-      view_.published_position = caller.position;
+      output_resolver_.set_published_position(caller.position);
       outputs_.publish_predicated_kinds(false);
       return {};
     case Operation::report_stalled_task:
@@ -489,18 +486,18 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       base_directory_.expect_directory(request.paths[0]);
-      view_.records.expect_records(read_peer_file(request.pid, request.directories[0]), request.value,
-                                   request.flags != 0, request.flags == 2);
+      records_.expect_records(read_peer_file(request.pid, request.directories[0]), request.value, request.flags != 0,
+                              request.flags == 2);
       return {};
     case Operation::start_execution:
       return start_execution(request);
     case Operation::take_new_records:
-      return {.descriptor = create_memory_file(view_.records.take_new_records())};
+      return {.descriptor = create_memory_file(records_.take_new_records())};
     case Operation::merge_records:
-      view_.records.merge_records(read_peer_file(request.pid, request.directories[0]));
+      records_.merge_records(read_peer_file(request.pid, request.directories[0]));
       return {};
     case Operation::get_all_records:
-      return {.descriptor = create_memory_file(view_.records.encode_known_records(copies_.update_prefixes()))};
+      return {.descriptor = create_memory_file(records_.encode_known_records(copies_.update_prefixes()))};
     case Operation::count_changes:
       return {.value = count_changes(request.pid)};
     case Operation::get_last_used_path:
@@ -509,13 +506,13 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       return {.value = is_agent_pipe(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])))};
     case Operation::skip_to_position:
       outputs_.add_declared_outputs();
-      editor_.skip_to_position(caller.position);
+      view_.skip_to_position(caller.position);
       return {};
     case Operation::report_executable:
-      view_.records.exclude_executable(request.paths[0]);
+      records_.exclude_executable(request.paths[0]);
       return {};
     case Operation::finish_hashing:
-      view_.records.wait_for_hashing();
+      records_.wait_for_hashing();
       return {};
     default:
       throw_errno(ENOSYS);
@@ -523,10 +520,10 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
 }
 
 bool FileServer::is_ahead_of_printed_text(const Request& request) {
-  const std::string& path = view_.options.standard_output_path;
+  const std::string& path = options_.standard_output_path;
   std::error_code error;
   return request.operation <= Operation::look_up && request.caller.scope == Scope::program && !path.empty() &&
-         view_.role.is_writer() && request.waited_milliseconds < printed_text_timeout_milliseconds &&
+         role_.is_writer() && request.waited_milliseconds < printed_text_timeout_milliseconds &&
          request.paths[0].ends_with(std::string_view(path).substr(path.rfind('/') + 1)) &&
          std::filesystem::equivalent(get_absolute_path(request, 0), path, error) && has_pending_text_();
 }
@@ -628,18 +625,18 @@ std::uint64_t FileServer::find_change_position(const Request& request, const std
   files.push_back(file);
   std::uint64_t position = 0;
   const auto add_states = [&](const auto& states) {
-    for (const FileView::TaskState& state : states) {
+    for (const TaskState& state : states) {
       if (state.end_position <= last_position) position = std::max(position, state.end_position);
     }
   };
   for (const FileState& entry : files) {
     // A thread must wait for an output anyway.
-    if (const auto states = view_.states_for_tasks.find(entry.path);
-        states != view_.states_for_tasks.end() && entry.source != FileSource::output)
+    if (const auto states = view_.get_task_states().get_states().find(entry.path);
+        states != view_.get_task_states().get_states().end() && entry.source != FileSource::output)
       add_states(states->second);
   }
   if (is_listing) {
-    for (const auto& [name, states] : get_descendants(view_.states_for_tasks, file.path)) {
+    for (const auto& [name, states] : get_descendants(view_.get_task_states().get_states(), file.path)) {
       if (get_parent_path(name) == file.path) add_states(states);
     }
   }
@@ -662,13 +659,14 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
   };
   auto [first_position, last_position] = caller.running_positions;
   // A process that one task has started may serve the later tasks that have written to a pipe.
-  if (caller.scope == Scope::task && request.pid != view_.issuing_pid && caller.position < task_message_position_) {
+  if (caller.scope == Scope::task && request.pid != view_.get_issuing_pid() &&
+      caller.position < task_message_position_) {
     first_position = first_position < last_position ? first_position : caller.position;
     last_position = std::max(last_position, task_message_position_);
   }
   std::uint64_t position = 0;
   bool is_conflict = false;
-  if (view_.role.are_launches_synchronous) return 0;
+  if (role_.are_launches_synchronous) return 0;
   if (first_position < last_position) {
     // Each of those tasks may be waiting for a thread of its own, so this one cannot wait for their end.
     is_conflict = find_position(internal_access, last_position) > first_position ||
@@ -691,17 +689,18 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
 FileReply FileServer::handle_output_request(const Request& request) {
   switch (request.operation) {
     case Operation::list_output_changes:
-      if (!view_.changes.empty() || !view_.usages.empty()) outputs_.keep_replaced_inputs();
+      if (!view_.get_overlay().get_entries().empty() || !view_.get_usages().get_entries().empty())
+        outputs_.keep_replaced_inputs();
       return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().list_changes()))};
     case Operation::take_output_changes:
       return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().take_new_changes()))};
     case Operation::report_output_service:
-      view_.output_requests.report_service(request.pid, request.flags != 0);
+      output_resolver_.get_requests().report_service(request.pid, request.flags != 0);
       return {};
     case Operation::report_checkpoint:
       if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
         outputs_.add_declared_outputs();
-      checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : view_.role.epoch},
+      checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : role_.epoch},
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
@@ -709,8 +708,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                    checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
       outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
       outputs_.set_launch_time(request.paths[1], request.value);
-      if (view_.options.writer_notes != nullptr)
-        note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      if (options_.has_other_machines()) note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
                                               {request.value, request.size, request.flags != 0});
       return {};
@@ -729,20 +727,19 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::restore_output:
       return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
     case Operation::report_release:
-      view_.records.get_log().record_release(request.value);
+      records_.get_log().record_release(request.value);
       return {};
     case Operation::has_all_inputs:
-      return {.value = view_.records.has_all_inputs() ? 1U : 0U};
+      return {.value = records_.has_all_inputs() ? 1U : 0U};
     case Operation::get_agent_directory:
-      return {.text = view_.options.working_directory};
+      return {.text = options_.working_directory};
     case Operation::get_requested_output:
-      return {.text = view_.output_requests.get_requested_path()};
+      return {.text = output_resolver_.get_requests().get_requested_path()};
     case Operation::report_local_output:
-      if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
+      if (options_.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
       return {};
     case Operation::prepare_local_publication:
-      if (view_.options.are_outputs_local)
-        note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      if (options_.are_outputs_local) note_local_creation(view_, request.paths[0], request.paths[1], request.value);
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
@@ -754,11 +751,11 @@ FileReply FileServer::handle_output_request(const Request& request) {
       note_output_directories(view_, request.paths[0]);
       return {};
     case Operation::report_delivered_output:
-      view_.output_requests.finish_request(request.flags != 0);
+      output_resolver_.get_requests().finish_request(request.flags != 0);
       return {};
     case Operation::finish_output_service: {
       const std::optional<std::string> path = find_final_outputs(view_);
-      view_.output_requests.finish_service(path);
+      output_resolver_.get_requests().finish_service(path);
       return {.text = path.value_or(""), .value = path ? 1U : 0U};
     }
     default:
@@ -807,7 +804,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
       return calls_.traverse_tree(path, access);
     case Operation::declare_input:
       if (flags == 0) return calls_.declare_input(path, access);
-      view_.records.accept_change(view_.resolve_path(path, true, access).first_path);  // For accept_changed_input().
+      records_.accept_change(view_.resolve_path(path, true, access).first_path);  // For accept_changed_input().
       return {};
     default:
       throw_errno(ENOSYS);
@@ -823,31 +820,29 @@ FileReply FileServer::locate_file(const Request& request, const std::string& pat
 } catch (const std::system_error& error) {
   // The user may delete the program during the run, and its script starts it again in a recovery.
   std::error_code ignored;
-  const std::string copy = view_.options.pin_directory + std::filesystem::weakly_canonical(path, ignored).native();
-  if (request.flags != X_OK || error.code().value() != ENOENT || view_.options.pin_directory.empty() ||
+  const std::string copy = options_.pin_directory + std::filesystem::weakly_canonical(path, ignored).native();
+  if (request.flags != X_OK || error.code().value() != ENOENT || options_.pin_directory.empty() ||
       !std::filesystem::is_regular_file(copy, ignored))
     throw;
   return {.text = copy};
 }
 
 FileReply FileServer::start_execution(const Request& request) try {
-  if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
-  if (view_.role.has_rank_zero && !view_.changes.empty()) outputs_.add_declared_outputs();
+  if (has_real_files_ && !role_.has_rank_zero) throw Error(former_writer_message);
+  if (role_.has_rank_zero && !view_.get_overlay().get_entries().empty()) outputs_.add_declared_outputs();
   // The installation needs the outputs that the new epoch restores.
   const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
-                             (view_.role.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
-                             view_.role.are_outputs_synchronous;
-  if (view_.role.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
-  if (!view_.role.is_executing) view_.records.start_execution();
-  if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
-  if (view_.role.has_rank_zero && !view_.usages.empty()) {
+                             (role_.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
+                             role_.are_outputs_synchronous;
+  if (role_.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
+  if (!role_.is_executing) records_.start_execution();
+  if (role_.has_rank_zero && records_.is_resume()) editor_.verify_final_contents();
+  if (role_.has_rank_zero && !view_.get_usages().get_entries().empty()) {
     copies_.verify_prefixes();
     copies_.keep_inodes();
   }
-  view_.role.is_executing = true;
-  // The waits of a fast-forward do not cover the outputs that this epoch restores.
-  view_.published_position = view_.role.are_outputs_synchronous ? request.caller.position : 0;
-  if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
+  view_.start_execution(request.caller.position);
+  if (!role_.has_rank_zero || view_.get_usages().get_entries().empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;
   std::string reopened_files;

@@ -45,9 +45,9 @@ class FileServer {
   /// The program must have ended.
   void stop_serving();
   /// The role in which the program has ended. Call this after stop_serving().
-  [[nodiscard]] const ViewRole& get_final_role() const { return view_.role; }
+  [[nodiscard]] const ViewRole& get_final_role() const { return role_; }
   /// See FileView::uncertain_path. Call this after stop_serving().
-  [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.uncertain_path); }
+  [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.get_uncertain_path()); }
   /// Call this after stop_serving(), once the run has ended in `final_epoch`. Throws Error.
   void finish_run(std::uint64_t final_epoch, bool has_succeeded);
   /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
@@ -127,6 +127,11 @@ class FileServer {
 
   std::mutex view_mutex_;
   FileView view_;
+  const ViewOptions& options_ = view_.get_options();
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
+  InputRecords& records_ = view_.get_records();
+  OutputResolver& output_resolver_ = view_.get_output_resolver();
   ViewEditor editor_{view_, *counters_};
   CopiedFiles copies_{view_, editor_, *counters_};
   AttributeChanges attributes_{view_, editor_};

@@ -4,6 +4,7 @@
 #include <boost/range/iterator_range_core.hpp>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <system_error>
@@ -15,6 +16,8 @@ namespace reprise::files {
 
 /// The values are part of the journal's format.
 enum class FileKind : std::uint8_t { absent, regular, directory, symlink, special, fifo };
+
+inline std::uint32_t get_default_mode(FileKind kind) { return kind == FileKind::directory ? 0755 : 0644; }
 
 struct FileAttributes {
   FileKind kind = FileKind::absent;
@@ -96,6 +99,15 @@ struct ViewRole {
   [[nodiscard]] bool is_writer() const { return has_rank_zero && is_executing; }
 };
 
+/// The request that is being served.
+struct Access {
+  Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
+  pid_t pid = 0;
+  std::uint64_t waited_milliseconds = 0;
+};
+
+inline constexpr Access internal_access{{Scope::runtime}};
+
 /// Ends a request with Outcome::retry.
 struct RetryRequest {};
 
@@ -157,6 +169,15 @@ auto get_descendants(Map& entries, const std::string& directory) {
     [[nodiscard]] Iterator end() const { return last; }
   };
   return Range{entries.lower_bound(directory + '/'), entries.lower_bound(directory + char{'/' + 1})};
+}
+
+/// Adds the names of those entries that are directly in `directory` to `listing`, with kinds that are yet to be
+/// resolved.
+template <class Map>
+void add_entry_names(const Map& entries, const std::string& directory, std::map<std::string, FileKind>& listing) {
+  for (const auto& entry : get_descendants(entries, directory)) {
+    if (entry.first.rfind('/') == directory.size()) listing[get_file_name(entry.first)] = FileKind::absent;
+  }
 }
 
 }  // namespace reprise::files

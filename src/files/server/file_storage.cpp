@@ -8,6 +8,7 @@
 
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
+#include "files/server/version_retention.hpp"
 
 namespace reprise::files {
 namespace {
@@ -169,7 +170,7 @@ std::string RealFiles::allocate_location(const std::string& path) {
   check_epoch();
   const std::string directory = get_parent_path(path) + '/';
   create_parent_directories(path);
-  view_.mark_directory(path);
+  mark_directory(path);
   std::string location;
   for (const std::uint64_t epoch : journal_.get_recent_epochs()) {  // A failed writer may have left its file.
     location = fmt::format("{}{}new-{:x}-{}", directory, hidden_name_prefix, journal_.get_token(), epoch);
@@ -191,10 +192,10 @@ std::string RealFiles::move_into_fence(const std::string& location) {
 
 void RealFiles::move_file(const std::string& location, const std::string& path) {
   create_parent_directories(path);
-  view_.mark_directory(path);
+  mark_directory(path);
   if (read_attributes(location).kind == FileKind::symlink && journal_.find_version(path, 0) == nullptr) {
     // Only outputs have had this path. A repeat of their launches must not follow the link.
-    view_.keep_version({{}, path, FileSource::original, "", path}, {0, 0});
+    keep_version(view_, {{}, path, FileSource::original, "", path}, {0, 0});
     journal_.prepare_sync()();
   }
   prepare_removal(path);
@@ -230,7 +231,7 @@ void RealFiles::create_directory(const std::string& path, mode_t mode) {
   if (read_attributes(path).is_directory()) return;
   back_up_file(view_, path);
   remove_file(path);
-  view_.mark_directory(path);
+  mark_directory(path);
   if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) throw_errno(errno);
 }
 

@@ -83,7 +83,11 @@ class RealFiles {
   std::function<void(const std::string& path)> prepare_removal = [](const std::string&) {};
 
   /// Throws RetryRequest if a later epoch has a writer.
-  void check_epoch() { journal_.claim_epoch(view_.role.epoch, view_.role.start_position); }
+  void check_epoch() { journal_.claim_epoch(view_.get_role().epoch, view_.get_role().start_position); }
+  /// See VersionJournal::mark_directory(). The nodes of one machine share the journal, and need no marker.
+  void mark_directory(const std::string& path) {
+    if (view_.get_options().has_other_machines()) journal_.mark_directory(path);
+  }
   /// Returns an unused hidden path beside `path`, whose missing directories it creates. Create it exclusively.
   std::string allocate_location(const std::string& path);
   /// Replaces whatever is at `path`.
@@ -102,7 +106,7 @@ class RealFiles {
   void create_parent_directories(const std::string& path);
 
   FileView& view_;
-  VersionJournal& journal_ = view_.journal;
+  VersionJournal& journal_ = view_.get_journal();
 };
 
 }  // namespace reprise::files

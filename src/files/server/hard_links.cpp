@@ -28,7 +28,7 @@ std::set<fs::path> list_run_directories(const ViewOptions& options) {
 
 void refuse_other_links(const FileView& view, const FileState& original, const std::string& kept_path) {
   std::set<std::string> paths{original.path, original.first_path};
-  for (const auto& [path, change] : view.changes) {
+  for (const auto& [path, change] : view.get_overlay().get_entries()) {
     if (change.first_path == original.first_path) paths.insert(path);
   }
   const auto is_other_file = [&](const std::string& path) { return read_attributes(path).inode != original.inode; };
@@ -37,7 +37,7 @@ void refuse_other_links(const FileView& view, const FileState& original, const s
   const std::string location = paths.empty() ? kept_path : *paths.begin();
   const std::uint64_t link_count = read_attributes(location).link_count;
   const FileId id = read_file_id(location);
-  for (const fs::path& directory : list_run_directories(view.options)) {
+  for (const fs::path& directory : list_run_directories(view.get_options())) {
     std::error_code error;
     for (fs::recursive_directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
       if (!entry->is_symlink(error) && read_file_id(entry->path()) == id) paths.insert(entry->path());

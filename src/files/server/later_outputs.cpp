@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "files/server/directory_listing.hpp"
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 
@@ -16,7 +17,7 @@ constexpr const char* directory_note_kind = "created-directory";
 /// A symbolic link whose text has the position of the first task, and the modification times of the last two versions.
 /// The user's own file at `path` has another time.
 Path get_creation_link(FileView& view, const std::string& path) {
-  return view.journal.get_output_directory() / "local-creations" / view.get_note_name("path", path);
+  return view.get_journal().get_output_directory() / "local-creations" / view.get_note_name("path", path);
 }
 
 /// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
@@ -25,15 +26,15 @@ void keep_renamed_original(FileView& view, const std::string& path, const FileAt
   const auto is_other_name = [&](const auto& entry) {
     return entry.second.source == FileSource::original && entry.second.first_path == path;
   };
-  if (view.role.has_rank_zero || original.kind != FileKind::regular ||
-      std::ranges::none_of(view.changes, is_other_name))
+  if (view.get_role().has_rank_zero || original.kind != FileKind::regular ||
+      std::ranges::none_of(view.get_overlay().get_entries(), is_other_name))
     return;
-  view.journal.read_new_entries(path);
-  if (view.journal.get_writer_epoch() != 0 || view.journal.get_versions().contains(path)) return;
+  view.get_journal().read_new_entries(path);
+  if (view.get_journal().get_writer_epoch() != 0 || view.get_journal().get_versions().contains(path)) return;
   KeptVersion version{original, path, 0, 0, 0, true};
-  version.content_name = view.journal.keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
-  view.journal.add_version(version);
-  view.journal.prepare_sync()();
+  version.content_name = view.get_journal().keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
+  view.get_journal().add_version(version);
+  view.get_journal().prepare_sync()();
 }
 
 [[noreturn]] void refuse_legacy_resume(const std::string& use) {
@@ -64,8 +65,8 @@ void note_local_creation(FileView& view, const std::string& path, const std::str
   const FileAttributes replaced = read_attributes(path);
   const std::optional<std::uint64_t> first_position = replaced.exists() ? find_creation_position(view, path) : position;
   if (!first_position) keep_renamed_original(view, path, replaced);
-  if (!first_position || (!replaced.exists() && !view.options.are_outputs_local)) return;
-  view.journal.write_note(usage_note_name, 1);  // An extension of the run needs the link too.
+  if (!first_position || (!replaced.exists() && !view.get_options().are_outputs_local)) return;
+  view.get_journal().write_note(usage_note_name, 1);  // An extension of the run needs the link too.
   const Path link = get_creation_link(view, path);
   const Path new_link = link.parent_path() / fmt::format("new-{}", getpid());
   std::error_code ignored;  // A full disk of the journal must not prevent a publication.
@@ -78,29 +79,29 @@ void note_local_creation(FileView& view, const std::string& path, const std::str
 }
 
 bool is_later_local_output(FileView& view, const std::string& path) {
-  return view.options.writer_notes != nullptr && find_creation_position(view, path) >= view.skipped_position;
+  return view.get_options().has_other_machines() && find_creation_position(view, path) >= view.get_skipped_position();
 }
 
 void note_output_directories(FileView& view, std::string directory) {
-  if (!view.journal.is_created()) return;
-  view.journal.read_new_entries({});
+  if (!view.get_journal().is_created()) return;
+  view.get_journal().read_new_entries({});
   for (; !directory.empty() && !read_attributes(directory).exists(); directory = get_parent_path(directory)) {
     // The program may have removed an original at that path.
-    if (!view.journal.get_versions().contains(directory))
-      view.journal.write_note(view.get_note_name(directory_note_kind, directory), 1);
+    if (!view.get_journal().get_versions().contains(directory))
+      view.get_journal().write_note(view.get_note_name(directory_note_kind, directory), 1);
   }
 }
 
 bool is_later_directory(FileView& view, const std::string& path) {
-  const FileView::Usage& usage = view.usages[path];
-  return view.skipped_position == 0 && !usage.holds_outputs && !usage.was_directory &&
-         view.journal.read_note(view.get_note_name(directory_note_kind, path)) &&
-         view.list_directory({{FileKind::directory}, path, FileSource::original, path, path}, internal_access).empty();
+  const PathUsage& usage = view.get_usages().use_path(path);
+  return view.get_skipped_position() == 0 && !usage.is_above_output && !usage.was_real_directory &&
+         view.get_journal().read_note(view.get_note_name(directory_note_kind, path)) &&
+         list_entries(view, {{FileKind::directory}, path, FileSource::original, path, path}, internal_access).empty();
 }
 
 // A `mkdir -p` before the resume leaves no trace, and a program may ignore the failure of its open(2).
 void refuse_file_in_later_directory(FileView& view, const std::string& path) {
-  if (!view.role.is_executing || !view.records.is_resume()) return;
+  if (!view.get_role().is_executing || !view.get_records().is_resume()) return;
   const FileState directory = view.resolve_path(get_parent_path(path), true, internal_access);
   if (directory.exists() || directory.source != FileSource::original ||
       !read_attributes(directory.path).is_directory() || !is_later_directory(view, directory.path))
@@ -112,9 +113,10 @@ void refuse_file_in_later_directory(FileView& view, const std::string& path) {
 }
 
 void check_legacy_read(FileView& view, const std::string& path) {
-  if (!view.records.is_legacy_branch()) return;
+  if (!view.get_records().is_legacy_branch()) return;
   const FileState file = view.resolve_path(path, true, internal_access);
-  if (file.source != FileSource::output || file.is_directory() || !view.records.precedes_upgrade(file.version - 1))
+  if (file.source != FileSource::output || file.is_directory() ||
+      !view.get_records().precedes_upgrade(file.version - 1))
     return;
   // A read has made its version permanent. Other content in the journal may be a link of the later version.
   if (has_kept_content(file) && view.find_kept_version(file)->is_permanent) return;
@@ -122,20 +124,21 @@ void check_legacy_read(FileView& view, const std::string& path) {
 }
 
 void check_legacy_listing(FileView& view, const FileState& directory, const std::set<std::string>& original_names) {
-  if (!view.records.precedes_upgrade(0) || directory.source == FileSource::output) return;
-  const bool is_local = view.options.are_outputs_local && view.options.writer_notes != nullptr;
-  const std::set<std::string>* first_names = view.journal.find_listing(directory.path, 0);
+  if (!view.get_records().precedes_upgrade(0) || directory.source == FileSource::output) return;
+  const bool is_local = view.get_options().are_outputs_local && view.get_options().has_other_machines();
+  const std::set<std::string>* first_names = view.get_journal().find_listing(directory.path, 0);
   // A fast-forward repeats the listings in the journal, which only the machine of rank 0 has.
-  if (view.role.is_executing ? !is_local && !view.records.is_legacy_branch() : !is_local || first_names != nullptr)
+  if (view.get_role().is_executing ? !is_local && !view.get_records().is_legacy_branch()
+                                   : !is_local || first_names != nullptr)
     return;
-  const auto changes = get_descendants(view.changes, directory.path);
+  const auto changes = view.get_overlay().list_descendants(directory.path);
   const bool has_outputs = std::any_of(changes.begin(), changes.end(), [&](const auto& entry) {
     return entry.second.source == FileSource::output && get_parent_path(entry.first) == directory.path;
   });
   // Python's importer lists the directories of modules.
   if (std::ranges::any_of(original_names, is_python_entry)
           ? !is_local || !has_outputs
-          : !has_outputs && !(is_local && is_within(directory.path, view.options.working_directory)))
+          : !has_outputs && !(is_local && is_within(directory.path, view.get_options().working_directory)))
     return;
   for (const std::string& name : original_names) {
     if (first_names != nullptr && first_names->contains(name)) continue;
@@ -147,7 +150,7 @@ void check_legacy_listing(FileView& view, const FileState& directory, const std:
 // A resolution of the whole path would call is_later_directory(), which lists `directory` again.
 bool is_later_entry(FileView& view, const FileState& directory, const std::string& name) {
   const std::string path = directory.path + '/' + name;
-  return !view.changes.contains(path) && is_later_local_output(view, path) &&
+  return !view.get_overlay().contains(path) && is_later_local_output(view, path) &&
          !view.resolve_entry(directory, name, internal_access).exists();
 }
 

@@ -33,23 +33,23 @@ void OriginalSizes::measure_sizes() {
   sizes_.clear();
   unlisted_directories_.clear();
   std::size_t entry_count = 0;
-  if (view_.journal.is_created()) view_.journal.read_new_entries({});
-  for (std::deque directories{view_.options.working_directory}; !directories.empty(); directories.pop_front()) {
-    if (directories.front() == view_.options.run_directory && entry_count != 0) continue;
+  if (journal_.is_created()) journal_.read_new_entries({});
+  for (std::deque directories{options_.working_directory}; !directories.empty(); directories.pop_front()) {
+    if (directories.front() == options_.run_directory && entry_count != 0) continue;
     if (!is_on_local_file_system(directories.front())) continue;
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directories.front(), error), end;
          entry != end && ++entry_count <= max_entry_count; entry.increment(error)) {
       const std::string path = entry->path();
       struct stat status {};
-      if (view_.changes.contains(path) || lstat(path.c_str(), &status) != 0) continue;
+      if (view_.get_overlay().contains(path) || lstat(path.c_str(), &status) != 0) continue;
       if (S_ISDIR(status.st_mode) && get_file_name(path).starts_with('.')) {
         unlisted_directories_.insert(hash_path(path));
       } else if (S_ISDIR(status.st_mode)) {
         directories.push_back(path);
       }
       // A failed epoch may have created or extended the file.
-      const KeptVersion* original = view_.journal.find_version(path, 0);
+      const KeptVersion* original = journal_.find_version(path, 0);
       const std::uint64_t size = original != nullptr ? original->size : status.st_size;
       if (S_ISREG(status.st_mode) && size != 0) sizes_[hash_path(path)] = size;
     }
@@ -58,14 +58,14 @@ void OriginalSizes::measure_sizes() {
 }
 
 bool OriginalSizes::is_unlisted(const std::string& path) const {
-  bool is_listed = is_within(path, view_.options.working_directory);
+  bool is_listed = is_within(path, options_.working_directory);
   std::string directory = get_parent_path(path);
   for (std::string ancestor = directory; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
-    const auto change = view_.changes.find(ancestor);
+    const OverlayEntry* change = view_.get_overlay().find_entry(ancestor);
     // mktemp(1) and Python do not call mkdtemp().
     const bool has_random_name =
         get_file_name(ancestor).starts_with("tmp") && (read_attributes(ancestor).mode & ACCESSPERMS) == S_IRWXU;
-    if (change != view_.changes.end() && (change->second.is_temporary || has_random_name)) return false;
+    if (change != nullptr && (change->is_temporary || has_random_name)) return false;
     is_listed &= !unlisted_directories_.contains(hash_path(ancestor));
   }
   if (is_listed) return false;
@@ -74,51 +74,49 @@ bool OriginalSizes::is_unlisted(const std::string& path) const {
 }
 
 void OriginalSizes::publish_sizes() {
-  WriterNotes* notes = view_.options.writer_notes;
-  if (notes == nullptr || !view_.role.is_writer() ||
-      std::exchange(published_epoch_, view_.role.epoch) == view_.role.epoch)
-    return;
+  WriterNotes* notes = options_.writer_notes;
+  if (notes == nullptr || !role_.is_writer() || std::exchange(published_epoch_, role_.epoch) == role_.epoch) return;
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), HOST_NAME_MAX);
   const nlohmann::json host_hash = XXH3_64bits(host_name.data(), host_name.size());
   const nlohmann::json first_host_hash = notes->find_note(host_note_name).value_or(host_hash);
   is_on_other_host_ = first_host_hash != host_hash;
-  notes->publish_note(host_note_name, view_.role.epoch, first_host_hash);
+  notes->publish_note(host_note_name, role_.epoch, first_host_hash);
   // The encoding is [the token of the first writer's journal, sizes, unlisted directories]. 0.6.0 has only two items.
-  const bool is_change_accepted = view_.role.is_changed_input_accepted && view_.records.is_resume();
-  const std::string recorded = is_change_accepted ? "" : view_.records.get_writer_records().original_sizes;
+  const bool is_change_accepted = role_.is_changed_input_accepted && view_.get_records().is_resume();
+  const std::string recorded = is_change_accepted ? "" : view_.get_records().get_writer_records().original_sizes;
   nlohmann::json document =
       notes->find_note(note_name).value_or(recorded.empty() ? nlohmann::json() : decode_json(recorded));
-  is_inherited_ = !document.is_null() && document.at(0) != view_.journal.get_token();
+  is_inherited_ = !document.is_null() && document.at(0) != journal_.get_token();
   if (is_inherited_) {
     document.at(1).get_to(sizes_);
-    unlisted_directories_ = {hash_path(view_.options.working_directory)};
+    unlisted_directories_ = {hash_path(options_.working_directory)};
     if (document.size() > 2) document.at(2).get_to(unlisted_directories_);
   } else {
     measure_sizes();
-    document = nlohmann::json::array({view_.journal.get_token(), sizes_, unlisted_directories_});
+    document = nlohmann::json::array({journal_.get_token(), sizes_, unlisted_directories_});
   }
-  view_.records.record_original_sizes(document.dump());
-  notes->publish_note(note_name, view_.role.epoch, std::move(document));
+  view_.get_records().record_original_sizes(document.dump());
+  notes->publish_note(note_name, role_.epoch, std::move(document));
 }
 
 void OriginalSizes::verify_size(const FileState& file, int flags) {
   publish_sizes();
-  if (!view_.role.is_writer()) return;
+  if (!role_.is_writer()) return;
   const auto expected = sizes_.find(hash_path(file.path));
   const bool has_size = expected != sizes_.end();
   const bool is_original = file.source == FileSource::original && file.first_path == file.path;
   const bool is_truncated = (flags & O_TRUNC) != 0;
   // A program that has looked for the file may truncate it only because this machine lacks it.
-  const bool is_overwritten = is_truncated && (file.exists() || !view_.usages[file.path].is_observed);
+  const bool is_overwritten = is_truncated && (file.exists() || !view_.get_usages().use_path(file.path).is_observed());
   const bool is_creation = (flags & (O_CREAT | O_EXCL)) == O_CREAT && !file.exists();
   if (!has_size && (!is_creation || is_overwritten || !is_unlisted(file.path))) return;
   const bool is_other_machine = is_inherited_ || (is_on_other_host_ && !has_size);
   const std::string replacement_note_name = view_.get_note_name("replaced", file.path);
   if (!is_other_machine && (!is_original || is_truncated))
-    view_.options.writer_notes->publish_note(replacement_note_name, view_.role.epoch, true);
+    options_.writer_notes->publish_note(replacement_note_name, role_.epoch, true);
   if (!is_other_machine || !is_original || is_overwritten || (has_size && expected->second == file.size) ||
-      view_.options.writer_notes->find_note(replacement_note_name))
+      options_.writer_notes->find_note(replacement_note_name))
     return;
   if (!has_size) {
     throw Error(fmt::format(

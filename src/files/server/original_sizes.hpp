@@ -26,6 +26,9 @@ class OriginalSizes {
   [[nodiscard]] std::uint64_t hash_path(const std::string& path) const;
 
   FileView& view_;
+  const ViewOptions& options_ = view_.get_options();
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
   std::uint64_t published_epoch_ = 0;
   Sizes sizes_;
   std::set<std::uint64_t> unlisted_directories_;  ///< Those in the working directory, by the same hash.

@@ -19,8 +19,7 @@ bool OutputHistory::holds_output(const std::string& path) const {
   const std::uint64_t change_position = entry != entries_.end() ? entry->second.change.position : 0;
   std::string prefix = path;
   for (int depth = 0; depth <= max_member_depth && !prefix.empty(); ++depth, prefix = get_parent_path(prefix)) {
-    const auto usage = view_.usages.find(prefix);
-    if (usage != view_.usages.end() && usage->second.output_version > change_position) return true;
+    if (view_.get_usages().get_usage(prefix).output.last_version > change_position) return true;
   }
   return false;
 }
@@ -51,7 +50,7 @@ std::uint64_t OutputHistory::count_paths(const FileState& file) const {
 }
 
 void OutputHistory::add_new_change(OutputChange change) {
-  if (!view_.role.is_writer()) return;
+  if (!role_.is_writer()) return;
   new_changes_.push_back(std::move(change));
   counters_.has_output_changes = true;
 }
@@ -61,15 +60,15 @@ OutputChange OutputHistory::describe_launch(const std::string& path, std::uint64
 }
 
 // Only the catalog learns whether the task runs.
-void OutputHistory::record_launch(const std::string& path, FileView::Change& previous, std::uint64_t position) {
+void OutputHistory::record_launch(const std::string& path, OverlayEntry& previous, std::uint64_t position) {
   const auto entry = entries_.find(path);
   const Entry link = entry != entries_.end() ? entry->second : Entry{};
   const bool is_renamed_original = previous.source == FileSource::original;
-  if (view_.options.writer_notes != nullptr &&
+  if (view_.get_options().has_other_machines() &&
       (link.source || is_renamed_original || previous.was_original || !previous.location.empty())) {
     add_new_change(describe_launch(path, position));
     HiddenFile& file = hidden_files_[path] = {link.source ? sources_.at(*link.source).content : nullptr, position};
-    if (view_.role.is_writer()) file.real_attributes = read_attributes(path);
+    if (role_.is_writer()) file.real_attributes = read_attributes(path);
     if (previous.location == path) previous.location.clear();
     if (!file.content) file.content = std::make_shared<HiddenContent>(std::exchange(previous, {}), link.change);
   }
@@ -91,13 +90,13 @@ void OutputHistory::record_mode(const FileState& file, mode_t mode, std::uint64_
 
 void OutputHistory::prepare_link(const FileState& file) {
   const auto hidden = hidden_files_.find(file.path);
-  if (hidden == hidden_files_.end() || file.source != FileSource::output || !view_.role.is_writer()) return;
+  if (hidden == hidden_files_.end() || file.source != FileSource::output || !role_.is_writer()) return;
   const std::optional<FileAttributes>& real = hidden->second.real_attributes;
   if (real && real->inode == file.inode && real->modification_time == file.modification_time)
-    view_.records.record_skipped_version(file.version);
+    view_.get_records().record_skipped_version(file.version);
 }
 
-void OutputHistory::record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
+void OutputHistory::record_change(const std::string& path, OverlayEntry& previous, const OverlayEntry& change,
                                   std::uint64_t position) {
   const bool is_output = change.source == FileSource::output;
   const SourceKey key{change.first_path, change.version};
@@ -112,7 +111,7 @@ void OutputHistory::record_change(const std::string& path, FileView::Change& pre
     ++source.link_count;
     if (const auto hidden = hidden_files_.find(change.first_path);
         is_first_link && hidden != hidden_files_.end() &&
-        view_.records.get_writer_records().skipped_versions.contains(change.version))
+        view_.get_records().get_writer_records().skipped_versions.contains(change.version))
       source.content = hidden->second.content;
     new_entry = {{path, position, source.content ? source.content->link.source_path : change.first_path,
                   source.content ? source.content->link.source_position : source.position, view_.format_path(path)},
@@ -145,7 +144,7 @@ std::vector<OutputChange> OutputHistory::list_changes() {
   }
   for (auto& [path, file] : hidden_files_) {
     // A fast-forward may end between the declaration of an output and its launch.
-    if (file.position >= view_.role.start_position) changes.push_back(describe_launch(path, file.position));
+    if (file.position >= role_.start_position) changes.push_back(describe_launch(path, file.position));
     file.marker_location = private_files_.allocate_location();
     const OutputChange& link = file.content->link;
     changes.push_back({path, file.position, link.source_path, link.source_position, view_.format_path(path),
@@ -161,26 +160,26 @@ std::vector<OutputChange> OutputHistory::take_new_changes() {
 }
 
 void OutputHistory::expire_removed_outputs(std::uint64_t acknowledged_position) {
-  if (!view_.role.is_writer()) return;
+  if (!role_.is_writer()) return;
   auto entry = entries_.lower_bound(removal_check_cursor_);
   for (std::size_t count = 0; entry != entries_.end() && count < removal_checks_per_checkpoint; ++entry, ++count) {
     const auto& [change, source] = entry->second;
     if (!source || change.position >= acknowledged_position) continue;
-    const KeptVersion* kept = view_.journal.find_version(source->first, source->second);
+    const KeptVersion* kept = view_.get_journal().find_version(source->first, source->second);
     if (kept == nullptr || kept->version != source->second || kept->is_permanent ||
         kept->expiry_position != max_position || read_attributes(change.path).exists() ||
-        read_attributes(view_.journal.get_content_path(*kept)).link_count != 1) {
+        read_attributes(view_.get_journal().get_content_path(*kept)).link_count != 1) {
       continue;
     }
     KeptVersion expiring = *kept;
     expiring.expiry_position = change.position;
-    view_.journal.add_version(expiring);
+    view_.get_journal().add_version(expiring);
   }
   removal_check_cursor_ = entry != entries_.end() ? entry->first : "";
 }
 
 void OutputHistory::save_final_changes() const try {
-  if (!view_.role.is_writer() || (entries_.empty() && mode_changes_.empty())) return;
+  if (!role_.is_writer() || (entries_.empty() && mode_changes_.empty())) return;
   std::vector<OutputChange> changes;
   for (const auto& [path, entry] : entries_) {
     // A launch has followed that change, so the final checkpoint knows what the path holds.
@@ -196,15 +195,15 @@ void OutputHistory::save_final_changes() const try {
                        .source_version = key.second});
   }
   write_file_atomically(
-      get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
+      get_system_disk(), Path(view_.get_options().backup_directory).parent_path() / final_changes_name,
       encode_message_pack(
-          {{"epoch", view_.role.epoch}, {"directory", view_.options.working_directory}, {"changes", changes}}),
+          {{"epoch", role_.epoch}, {"directory", view_.get_options().working_directory}, {"changes", changes}}),
       OpenMode::replace_private);
 } catch (const std::system_error&) {  // The disk is full, and only `reprise collect` needs the file.
 }
 
 std::string OutputHistory::locate_content(const HiddenContent& content) {
-  const FileView::Change& change = content.change;
+  const OverlayEntry& change = content.change;
   return change.source == FileSource::original ? view_.find_original(change.first_path).location : change.location;
 }
 
@@ -220,7 +219,7 @@ std::string OutputHistory::take_restored_file(const std::string& path) {
   return read_attributes(location).exists() ? location : "";
 }
 
-void OutputHistory::install_hidden_files(const std::function<void(const std::string&, FileView::Change&)>& install) {
+void OutputHistory::install_hidden_files(const std::function<void(const std::string&, OverlayEntry&)>& install) {
   for (auto entry = hidden_files_.begin(); entry != hidden_files_.end();) {
     auto& [path, file] = *entry;
     const std::string marker_location = std::exchange(file.marker_location, {});
@@ -230,7 +229,7 @@ void OutputHistory::install_hidden_files(const std::function<void(const std::str
       continue;
     }
     if (!file.real_attributes) {
-      FileView::Change change = file.content->change;
+      OverlayEntry change = file.content->change;
       change.location = file.content->link.source_path.empty() ? locate_content(*file.content) : marker_location;
       if (change.was_original || read_attributes(change.location).exists()) install(path, change);
       file.real_attributes = view_.resolve_path(path, false, internal_access);

@@ -27,7 +27,7 @@ class OutputHistory {
 
   /// `change` replaces `previous` at `path`, for a launch or for the program at `position`. This may take over the
   /// private copy of `previous`.
-  void record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
+  void record_change(const std::string& path, OverlayEntry& previous, const OverlayEntry& change,
                      std::uint64_t position);
   /// The program sets the `mode` of the resolved `file` at `position`.
   void record_mode(const FileState& file, mode_t mode, std::uint64_t position);
@@ -50,18 +50,18 @@ class OutputHistory {
   std::string take_restored_file(const std::string& path);
   /// Passes the program's changes that launches have replaced in the view, but whose tasks were all skipped, to
   /// `install`. Each has a location, or is a removal.
-  void install_hidden_files(const std::function<void(const std::string& path, FileView::Change& change)>& install);
+  void install_hidden_files(const std::function<void(const std::string& path, OverlayEntry& change)>& install);
 
  private:
   /// What the program had left at the path of a launch. It owns the private copy of `change`.
   struct HiddenContent {
-    HiddenContent(FileView::Change hidden_change, OutputChange hidden_link)
+    HiddenContent(OverlayEntry hidden_change, OutputChange hidden_link)
         : change(std::move(hidden_change)), link(std::move(hidden_link)) {}
     HiddenContent(const HiddenContent&) = delete;
     HiddenContent& operator=(const HiddenContent&) = delete;
     ~HiddenContent() { unlink(change.location.c_str()); }
 
-    const FileView::Change change;
+    const OverlayEntry change;
     const OutputChange link;  ///< It has a source if `change` is an output.
   };
   using SourceKey = std::pair<std::string, std::uint64_t>;  ///< The first path and the version.
@@ -86,13 +86,14 @@ class OutputHistory {
   /// Returns the file with `content`, or an empty text if only the catalog has it.
   std::string locate_content(const HiddenContent& content);
   [[nodiscard]] OutputChange describe_launch(const std::string& path, std::uint64_t position) const;
-  void record_launch(const std::string& path, FileView::Change& previous, std::uint64_t position);
+  void record_launch(const std::string& path, OverlayEntry& previous, std::uint64_t position);
   void add_new_change(OutputChange change);
   [[nodiscard]] bool holds_output(const std::string& path) const;
   [[nodiscard]] bool needs_restoration(const Entry& link);
   void remove_link(Entry& entry);
 
   FileView& view_;
+  const ViewRole& role_ = view_.get_role();
   PrivateFiles& private_files_;
   Counters& counters_;
   std::map<std::string, Entry> entries_;  ///< By path.

@@ -14,6 +14,6 @@ bool publish_predicated_kind(FileView& view, const std::string& path);
 FileKind find_predicated_kind(const FileView& view, const std::string& path, std::uint64_t version);
 /// For the writer under `--output-location local`, after the delivery of `file`. Throws Error if its tasks may all have
 /// been skipped, and the real file may be from another branch or a failed epoch.
-void check_predicated_output(const FileView& view, const FileState& file);
+void check_predicated_output(FileView& view, const FileState& file);
 
 }  // namespace reprise::files

@@ -30,7 +30,7 @@ bool ProgramFifos::prepare_open(const FileState& file, int flags, pid_t pid) {
   const auto entry = fifos_.find(read_file_id(file.location));
   if (entry == fifos_.end() || (flags & O_PATH) != 0) return false;
   auto& [id, fifo] = *entry;
-  const bool is_real = view_.role.is_writer() && file.location == file.path;
+  const bool is_real = view_.get_role().is_writer() && file.location == file.path;
   if (is_real && fifo.has_reader && fifo.has_writer && !is_in_use(id)) fifo.has_reader = fifo.has_writer = false;
   fifo.has_reader |= (flags & O_ACCMODE) != O_WRONLY;
   fifo.has_writer |= (flags & O_ACCMODE) != O_RDONLY;
@@ -43,7 +43,7 @@ void ProgramFifos::confirm_open(FileId id, int flags, pid_t pid) {
   if (entry == fifos_.end()) return;
   Fifo& fifo = entry->second;
   fifo.opening_pids.extract(pid);
-  if (!view_.role.is_writer() || !needs_peer(flags) || (fifo.has_reader && fifo.has_writer)) return;
+  if (!view_.get_role().is_writer() || !needs_peer(flags) || (fifo.has_reader && fifo.has_writer)) return;
   throw Error(
       fmt::format("a process outside the run has opened the FIFO {}, which the program has created, and would "
                   "reach only rank 0. Use a regular file, or name the FIFO in {} if every node may use it",
@@ -56,7 +56,7 @@ bool ProgramFifos::move_unopened_fifo(const FileState& file) {
       read_attributes(file.path).kind != FileKind::fifo)
     return false;
   fifos_[read_file_id(file.path)] = entry->second;
-  view_.changes.at(file.path).location = file.path;
+  view_.get_overlay().set_location(file.path, file.path);
   return true;
 }
 

@@ -10,7 +10,7 @@
 namespace reprise::files {
 
 Path PublishedOutputs::get_link(const std::string& path) {
-  return view_.journal.get_output_directory() / "published" / view_.get_note_name("path", path);
+  return view_.get_journal().get_output_directory() / "published" / view_.get_note_name("path", path);
 }
 
 std::optional<PublishedOutputs::Record> PublishedOutputs::read_record(const std::string& path) {
@@ -30,12 +30,12 @@ void PublishedOutputs::add_output(const std::string& path, const Publication& pu
   remove_output(path);
   // An output inside a store changes the hash of that.
   for (std::string parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
-    if (const auto change = view_.changes.find(parent);
-        change != view_.changes.end() && change->second.source == FileSource::output)
+    if (const OverlayEntry* change = view_.get_overlay().find_entry(parent);
+        change != nullptr && change->source == FileSource::output)
       remove_output(parent);
   }
   // There, a rank 0 with another journal may publish the same path.
-  if (view_.options.writer_notes != nullptr && !is_within(path, view_.options.working_directory)) return;
+  if (view_.get_options().has_other_machines() && !is_within(path, view_.get_options().working_directory)) return;
   const std::string text = fmt::format("{} {} {} {:d}", record.first_position, record.last.position, record.last.hash,
                                        record.last.is_delivered);
   const Path link = get_link(path);
@@ -49,7 +49,8 @@ void PublishedOutputs::add_output(const std::string& path, const Publication& pu
 void PublishedOutputs::remove_output(const std::string& path) {
   jobs_.erase(path);
   // A power loss must not bring the record of an earlier version back.
-  if (const Path link = get_link(path); unlink(link.c_str()) == 0) view_.journal.add_unsynced_path(link.parent_path());
+  if (const Path link = get_link(path); unlink(link.c_str()) == 0)
+    view_.get_journal().add_unsynced_path(link.parent_path());
 }
 
 std::uint64_t PublishedOutputs::hash_real_file(const std::string& path) {
@@ -63,16 +64,16 @@ std::uint64_t PublishedOutputs::hash_real_file(const std::string& path) {
   return job.hash.get();
 }
 
-bool PublishedOutputs::has_other_content(const std::string& path, const FileView::Usage& usage) {
-  const std::uint64_t position = usage.output_task_position;
+bool PublishedOutputs::has_other_content(const std::string& path, const PathUsage& usage) {
+  const std::uint64_t position = usage.output.task_position;
   const std::optional<Record> record = read_record(path);
   if (!record) return false;
   if (position >= record->first_position && position <= record->last.position)
     return hash_real_file(path) != record->last.hash;
-  if (usage.is_output_predicated && position > record->last.position) return false;
+  if (usage.output.is_predicated && position > record->last.position) return false;
   if (record->last.is_delivered) return false;  // The publisher compares the file with the checkpoint's copies.
   // The journal is from another time than the checkpoint, unless another machine has published that version.
-  return view_.options.writer_notes == nullptr || hash_real_file(path) == record->last.hash;
+  return !view_.get_options().has_other_machines() || hash_real_file(path) == record->last.hash;
 }
 
 }  // namespace reprise::files

@@ -24,7 +24,7 @@ class PublishedOutputs {
   void remove_output(const std::string& path);
   /// Whether the real `path` is known to differ from the latest output in `usage`. Throws RetryRequest
   /// while a background thread hashes it.
-  bool has_other_content(const std::string& path, const FileView::Usage& usage);
+  bool has_other_content(const std::string& path, const PathUsage& usage);
 
  private:
   /// Consecutive publications with equal content.

@@ -17,6 +17,8 @@ class RepeatedEpochs {
 
  private:
   FileView& view_;
+  const ViewOptions& options_ = view_.get_options();
+  VersionJournal& journal_ = view_.get_journal();
   std::uint64_t recorded_epoch_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "files/server/leftover_files.hpp"
 #include "files/server/predicated_outputs.hpp"
+#include "files/server/version_retention.hpp"
 
 namespace reprise::files {
 namespace {
@@ -19,28 +20,29 @@ std::string format_point_path(std::string path, std::uint64_t point_count, std::
 }
 
 bool has_task_inputs_below(FileView& view, const std::string& directory) {
-  return view.has_task_inputs(directory) || std::ranges::any_of(read_directory(directory), [&](const auto& entry) {
+  return view.get_path_notes().has_task_inputs(directory) ||
+         std::ranges::any_of(read_directory(directory), [&](const auto& entry) {
            return entry.second == FileKind::directory && has_task_inputs_below(view, directory + '/' + entry.first);
          });
 }
 
 /// Keeps the real `path` as an original that ends at `position`, except for the files that the journal has already.
 void keep_real_tree(FileView& view, const std::string& path, std::uint64_t position) {
-  if (view.journal.get_versions().contains(path)) return;
+  if (view.get_journal().get_versions().contains(path)) return;
   KeptVersion original{read_attributes(path), path, 0, position, position};
   if (original.is_directory()) {
     for (const auto& [name, kind] : read_directory(path))
       keep_real_tree(view, fmt::format("{}/{}", path, name), position);
     original.is_complete = true;
   } else {
-    original.content_name = view.journal.keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
+    original.content_name = view.get_journal().keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
   }
-  view.journal.add_version(original);
+  view.get_journal().add_version(original);
 }
 
 /// Whether an earlier writer's program may have left a file at `path` whose mode an output must not inherit.
 bool has_later_program_mode(FileView& view, const std::string& path) {
-  return view.created_outputs.has_program_file(path) &&
+  return view.get_created_outputs().has_program_file(path) &&
          read_attributes(path).mode != get_system_disk().get_default_mode();
 }
 
@@ -65,24 +67,24 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
                                         bool is_predicated, const Access& access) {
   OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
                            is_predicated};
-  output.visible_time = view_.create_visible_time(get_file_time(), view_.records.get_start_time());
+  output.visible_time = view_.create_visible_time(get_file_time(), view_.get_records().get_start_time());
   const std::string first_path = format_point_path(path, point_count, 0);
   // A refused launch has had the same positions.
   point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
   check_enclosing_stores(output);
   fetch_enclosing_stores(first_path);
   bool is_visible = is_predicated;  // See CheckpointOutputs::keep_output().
-  if (view_.role.is_writer()) {
+  if (role_.is_writer()) {
     try {
-      if (view_.journal.get_writer_epoch() < view_.role.epoch) editor_.get_real_files().check_epoch();
+      if (journal_.get_writer_epoch() < role_.epoch) editor_.get_real_files().check_epoch();
     } catch (const Error&) {  // A full disk matters only once a version must be kept.
     }
     const bool has_file = read_attributes(first_path).exists();
     is_visible |= has_file;
     output.is_new_path = !has_file && point_count == 0;
   }
-  is_visible |= view_.role.are_outputs_synchronous && view_.role.is_executing;
-  if (view_.role.is_executing && !view_.usages.empty()) {
+  is_visible |= role_.are_outputs_synchronous && role_.is_executing;
+  if (role_.is_executing && !usages_.get_entries().empty()) {
     // The paths of the other points matter only if the program has used one of them.
     const bool is_point_used = has_used_point(output);
     for (std::uint64_t point = 0; point < (is_point_used ? point_count : 1); ++point) {
@@ -91,9 +93,9 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
       const std::string resolved_path = directory + '/' + get_file_name(point_path);
       editor_.get_directory_attributes().keep_time(directory);
       prepare_real_path(point_path, resolved_path, is_store, access);
-      view_.announce_directories(resolved_path, access.caller.position);
-      is_visible |= is_point_used || view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
-                    view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
+      view_.get_path_notes().record_absent_directories(resolved_path, access.caller.position);
+      is_visible |= is_point_used || usages_.contains(resolved_path) || overlay_.contains(resolved_path) ||
+                    usages_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
     }
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
@@ -105,18 +107,18 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     declared_outputs_.push_back(output);
   } else {
     add_declared_outputs();
-    add_output(output, view_.role.is_writer());
+    add_output(output, role_.is_writer());
   }
-  if (view_.role.is_writer()) add_launch_time(output);
+  if (role_.is_writer()) add_launch_time(output);
   // A fast-forward may end between the declaration of an output and its launch.
-  if (!editor_.has_created_symlink() || (!view_.role.is_executing && output.position < view_.role.start_position))
-    return "";
+  if (!editor_.has_created_symlink() || (!role_.is_executing && output.position < role_.start_position)) return "";
   if (first_path != path) add_point_paths(output);
   return resolve_program_links(path, point_count);
 }
 
 void TaskOutputs::add_point_paths(const OutputDeclaration& output) {
-  point_paths_.erase(point_paths_.begin(), point_paths_.lower_bound(view_.oldest_task_position));
+  point_paths_.erase(point_paths_.begin(),
+                     point_paths_.lower_bound(view_.get_task_states().get_oldest_task_position()));
   for (std::uint64_t point = 0; point < output.point_count; ++point) {
     std::string path = resolve_program_links(format_point_path(output.path, output.point_count, point), 0);
     if (!path.empty()) point_paths_[output.position + point] = std::move(path);
@@ -168,28 +170,27 @@ void TaskOutputs::set_launch_time(const std::string& staging_path, std::uint64_t
 
 void TaskOutputs::keep_store_of_tasks(const std::string& path, std::uint64_t position,
                                       bool may_have_readers_elsewhere) {
-  if (!view_.role.has_rank_zero || !read_attributes(path).is_directory() || !view_.journal.is_created()) return;
-  view_.journal.read_new_entries(path);
-  if (view_.journal.get_versions().contains(path) ||
-      !(may_have_readers_elsewhere || has_task_inputs_below(view_, path)))
+  if (!role_.has_rank_zero || !read_attributes(path).is_directory() || !journal_.is_created()) return;
+  journal_.read_new_entries(path);
+  if (journal_.get_versions().contains(path) || !(may_have_readers_elsewhere || has_task_inputs_below(view_, path)))
     return;
   editor_.get_real_files().check_epoch();
   keep_real_tree(view_, path, position);
-  view_.journal.prepare_sync()();
+  journal_.prepare_sync()();
 }
 
 void TaskOutputs::keep_absent_members(const std::string& path, const std::string& staging_path,
                                       std::uint64_t position) {
-  const KeptVersion* original = view_.journal.find_version(path, 0);
-  if (!view_.role.is_writer() || original == nullptr || !original->is_changed_by_program ||
+  const KeptVersion* original = journal_.find_version(path, 0);
+  if (!role_.is_writer() || original == nullptr || !original->is_changed_by_program ||
       !read_attributes(path).is_directory())
     return;
   editor_.get_real_files().check_epoch();
   for (const auto& [name, kind] : read_directory(staging_path)) {
     const std::string member_path = Path(path) / name;
     keep_absent_members(member_path, Path(staging_path) / name, position);
-    if (!read_attributes(member_path).exists() && !view_.journal.get_versions().contains(member_path))
-      view_.journal.add_version({{}, member_path, 0, position, position});
+    if (!read_attributes(member_path).exists() && !journal_.get_versions().contains(member_path))
+      journal_.add_version({{}, member_path, 0, position, position});
   }
 }
 
@@ -204,12 +205,12 @@ bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
     return entries.lower_bound(prefix + '0') != entries.lower_bound(prefix + char{'9' + 1});
   };
   // The journal has the uses of earlier epochs.
-  return has_point(view_.usages) || has_point(view_.changes) || has_point(view_.journal.get_versions()) ||
-         view_.is_listed(directory);
+  return has_point(usages_.get_entries()) || has_point(overlay_.get_entries()) || has_point(journal_.get_versions()) ||
+         usages_.is_listed(directory);
 }
 
 void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {
-  if (!view_.role.is_executing || view_.role.are_outputs_synchronous) return;
+  if (!role_.is_executing || role_.are_outputs_synchronous) return;
   std::string path = Path(output.path).lexically_normal();
   if (path.ends_with('/')) path.pop_back();
   for (std::string parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
@@ -221,26 +222,26 @@ void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {
 
 // Without synchronous outputs, the task that stages a file inside a store restarts the run with them.
 void TaskOutputs::fetch_enclosing_stores(const std::string& path) {
-  if (!view_.options.are_outputs_local || !view_.role.is_writer() || !view_.role.are_outputs_synchronous) return;
+  if (!view_.get_options().are_outputs_local || !role_.is_writer() || !role_.are_outputs_synchronous) return;
   add_declared_outputs();
   Path directory;
   for (const Path& name : Path(view_.resolve_path(path, true, internal_access).path).parent_path()) {
     const FileState parent = view_.resolve_path(directory /= name, false, internal_access);
-    if (parent.source == FileSource::output && view_.changes.contains(parent.path))
-      view_.output_requests.require_delivery(parent);
+    if (parent.source == FileSource::output && overlay_.contains(parent.path))
+      view_.get_output_resolver().get_requests().require_delivery(parent);
   }
 }
 
 void TaskOutputs::prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
                                     const Access& access) {
-  VersionJournal& journal = view_.journal;
-  const bool is_writer = view_.role.is_writer();
+  VersionJournal& journal = journal_;
+  const bool is_writer = role_.is_writer();
   std::uint64_t end_position = 0;
   bool is_obstructed = false;
   for (const std::string& whole_path : {path, resolved_path}) {
     for (std::string prefix = whole_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
-      const auto change = view_.changes.find(prefix);
-      if (change != view_.changes.end()) end_position = std::max(end_position, change->second.end_position);
+      const OverlayEntry* change = overlay_.find_entry(prefix);
+      if (change != nullptr) end_position = std::max(end_position, change->end_position);
       if (!journal.get_versions().contains(prefix)) continue;
       if (is_writer) journal.clear_temporary_flag(prefix);  // A recovery does not write the output again.
       // A failed epoch may have left another kind of file.
@@ -267,7 +268,7 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
   }
   // The writer claims the journal at the epoch's start position, and only then installs its fast-forward's changes.
   const auto follow_installation = [this](std::uint64_t position) {
-    return position != 0 ? std::max(position, view_.role.start_position + 1) : 0;
+    return position != 0 ? std::max(position, role_.start_position + 1) : 0;
   };
   end_position = follow_installation(end_position);
   if (const std::uint64_t position = follow_installation(editor_.get_end_position());
@@ -276,12 +277,12 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
     journal.set_writer_position(position);
   }
   const auto is_ready = [&] { return !is_obstructed && journal.get_writer_position() >= end_position; };
-  if (is_writer || (is_ready() && (end_position == 0 || journal.get_writer_epoch() >= view_.role.epoch))) return;
+  if (is_writer || (is_ready() && (end_position == 0 || journal.get_writer_epoch() >= role_.epoch))) return;
   journal.read_new_entries(path);
-  const bool has_writer = journal.get_writer_epoch() >= view_.role.epoch;
+  const bool has_writer = journal.get_writer_epoch() >= role_.epoch;
   // The nodes of one machine share the journal, however late its writer is.
   const std::uint64_t timeout =
-      view_.options.writer_notes != nullptr ? claim_timeout_milliseconds : progress_timeout_milliseconds;
+      view_.get_options().has_other_machines() ? claim_timeout_milliseconds : progress_timeout_milliseconds;
   is_journal_private_ = !has_writer && (is_journal_private_ || access.waited_milliseconds >= timeout);
   if (has_writer ? !is_ready() && access.waited_milliseconds < progress_timeout_milliseconds : !is_journal_private_)
     throw RetryRequest{};
@@ -295,32 +296,32 @@ void TaskOutputs::publish_predicated_kinds(bool is_epoch_start) {
   if (!needs_kind_notes(view_)) return;
   add_declared_outputs();
   if (is_epoch_start) {
-    for (const auto& [path, usage] : view_.usages)
-      if (view_.has_predicated_output(path)) unpublished_kinds_.insert(path);
+    for (const auto& [path, usage] : usages_.get_entries())
+      if (usages_.has_predicated_output(path)) unpublished_kinds_.insert(path);
   }
   std::erase_if(unpublished_kinds_, [this](const std::string& path) { return publish_predicated_kind(view_, path); });
 }
 
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
-  if (!view_.role.has_rank_zero) return;
+  if (!role_.has_rank_zero) return;
   refuse_leftover_files(view_);
-  if (view_.options.writer_notes != nullptr) editor_.keep_absent_originals();
+  if (view_.get_options().has_other_machines()) editor_.keep_absent_originals();
   for (const auto& [file, position] : replaced_inputs_) {
     // The installation may have added it already, but only for the checkpoints before the output.
     if (read_attributes(file.path) == file)
-      view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_permanent = true});
+      keep_version(view_, file, {.end_position = position, .expiry_position = position, .is_permanent = true});
   }
-  if (!std::exchange(replaced_inputs_, {}).empty()) view_.journal.prepare_sync()();
+  if (!std::exchange(replaced_inputs_, {}).empty()) journal_.prepare_sync()();
 }
 
 void TaskOutputs::separate_skipped_outputs() try {
-  for (const auto& [path, usage] : view_.usages) {
-    if (!usage.is_output_predicated || !view_.journal.get_versions().contains(path)) continue;
+  for (const auto& [path, usage] : usages_.get_entries()) {
+    if (!usage.output.is_predicated || !journal_.get_versions().contains(path)) continue;
     if (const FileAttributes real = read_attributes(path); real.kind != FileKind::regular || real.link_count < 2)
       continue;
     editor_.get_real_files().check_epoch();
-    view_.journal.separate_contents(path);
+    journal_.separate_contents(path);
   }
 } catch (const std::runtime_error&) {  // The disk has no space for the copy, and the link has the same content.
 }
@@ -329,38 +330,30 @@ void TaskOutputs::add_parent_directories(const std::string& path, const OutputDe
   for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
     const FileState parent = view_.resolve_path(directory, false, internal_access);
     // A fast-forward hides an original that the checkpoint records as absent.
-    const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
-                           view_.records.was_absent(directory, output.position);
+    const bool is_hidden = !role_.is_executing && parent.source == FileSource::original &&
+                           view_.get_records().was_absent(directory, output.position);
     if (parent.exists() && !is_hidden) break;
     // An enclosing store may not be published yet, or only on another machine.
-    if (const auto change = view_.changes.find(directory); change != view_.changes.end() &&
-                                                           change->second.source == FileSource::output &&
-                                                           change->second.kind == FileKind::directory) {
+    if (const OverlayEntry* change = overlay_.find_entry(directory);
+        change != nullptr && change->source == FileSource::output && change->kind == FileKind::directory) {
       break;
     }
     editor_.keep_before_output(parent, output.first_position);
-    view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
+    overlay_.set_entry(directory,
+                       {.kind = FileKind::directory, .end_position = overlay_.copy_entry(directory).end_position});
   }
 }
 
-FileView::Usage& TaskOutputs::reset_usage(const FileState& file, const OutputDeclaration& output, bool needs_original) {
-  for (auto& [path, member] : get_descendants(view_.usages, file.path)) member = {member.original_attributes, {}};
-  FileView::Usage& usage = view_.usages[file.path];
-  const FileView::Usage previous = std::exchange(usage, {});
-  const bool is_original = file.source == FileSource::original;
-  if (needs_original) usage.original_attributes = previous.original_attributes;
-  // The resolution of a path below an absent directory has not looked for an original.
-  if (needs_original && is_original && !file.exists() && !usage.original_attributes)
-    usage.original_attributes = FileAttributes{};
-  usage.output_version = output.position + 1;
-  usage.first_output_version =
-      previous.first_output_version != 0 ? previous.first_output_version : output.first_position + 1;
-  usage.is_first_output = output.is_new_path && is_original;
-  usage.is_output_predicated = output.is_predicated;
-  usage.first_predicated_version =
-      std::min(previous.first_predicated_version, output.is_predicated ? output.position + 1 : max_position);
-  if (usage.first_predicated_version != max_position && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
-  return usage;
+void TaskOutputs::add_usage(const FileState& file, const OutputDeclaration& output, std::uint64_t task_position,
+                            bool needs_original) {
+  usages_.add_output(file,
+                     {.first_version = output.first_position + 1,
+                      .last_version = output.position + 1,
+                      .task_position = task_position,
+                      .is_predicated = output.is_predicated,
+                      .is_creation = output.is_new_path && file.source == FileSource::original},
+                     needs_original);
+  if (usages_.has_predicated_output(file.path) && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
 }
 
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
@@ -370,65 +363,69 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     std::vector<FileState> links;
     const FileState file =
         view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access, &links);
-    for (const FileState& link : links) view_.usages[link.path].linked_version = output.position + 1;
+    for (const FileState& link : links) usages_.set_linked_version(link.path, output.position + 1);
     if (file.source == FileSource::direct) continue;
     // The view has only the path of an output that is not published yet.
-    if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
-        !file.is_directory() &&
+    if (should_keep_versions && !output.is_store && journal_.get_recent_epochs().size() > 1 && !file.is_directory() &&
         (file.is_kept || (file.source != FileSource::output &&
-                          (output.is_predicated || !view_.created_outputs.is_of_other_branch(file.path) ||
+                          (output.is_predicated || !view_.get_created_outputs().is_of_other_branch(file.path) ||
                            has_later_program_mode(view_, file.path))))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
     }
-    if (should_keep_versions && output.is_store && file.source == FileSource::program) view_.announce_store(file.path);
-    const auto member_usages = get_descendants(view_.usages, file.path);
+    if (should_keep_versions && output.is_store && file.source == FileSource::program)
+      view_.get_path_notes().record_store(file.path);
+    const auto member_usages = get_descendants(usages_.get_entries(), file.path);
     const bool is_original = file.source == FileSource::original;
-    const auto is_needed = [&](const FileView::Usage& usage) {
-      return usage.is_observed || (is_original && usage.has_changed_entries);
+    const auto is_needed = [&](const PathUsage& usage) {
+      return usage.is_observed() || (is_original && usage.modification == Modification::directory_entries);
     };
-    const bool is_used = is_needed(view_.usages[file.path]) || (is_original && editor_.may_be_forgotten(file.path)) ||
+    const bool is_used = is_needed(usages_.use_path(file.path)) ||
+                         (is_original && editor_.may_be_forgotten(file.path)) ||
                          std::ranges::any_of(member_usages, [&](const auto& entry) { return is_needed(entry.second); });
     // Other nodes read the other chunks of a store.
-    const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
+    const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read(); });
     // Only its inode has the attributes that the program has set.
-    const bool has_changed_mode = file.source == FileSource::output && view_.usages[file.path].has_changed_attributes;
+    const bool has_changed_mode =
+        file.source == FileSource::output && usages_.use_path(file.path).modification == Modification::attributes;
     const bool is_noticeable = file.source == FileSource::original &&
-                               (file.kind == FileKind::regular || view_.is_listed(get_parent_path(file.path)));
+                               (file.kind == FileKind::regular || usages_.is_listed(get_parent_path(file.path)));
     // The tasks of any node may have read it.
-    const bool is_task_input = view_.role.are_outputs_synchronous && file.source == FileSource::output;
+    const bool is_task_input = role_.are_outputs_synchronous && file.source == FileSource::output;
     // A fast-forward has used the records of this version, whose real file the epoch may still be restoring.
-    const bool is_pending =
-        file.source == FileSource::output && !file.is_kept && !is_loaded && file.version > view_.published_position;
+    const bool is_pending = file.source == FileSource::output && !file.is_kept && !is_loaded &&
+                            file.version > view_.get_output_resolver().get_published_position();
     if (should_keep_versions &&
         ((is_used && !is_pending) || is_noticeable || is_task_input || file.first_path != file.path))
-      view_.keep_tree(file, {output.position, output.position, is_loaded || has_changed_mode});
-    is_observed |= is_noticeable && view_.is_listed(get_parent_path(file.path));
+      keep_tree(view_, file, {output.position, output.position, is_loaded || has_changed_mode});
+    is_observed |= is_noticeable && usages_.is_listed(get_parent_path(file.path));
     is_observed |= is_used || is_task_input;
-    if (!should_keep_versions && is_noticeable && !file.is_kept && view_.usages[file.path].is_read_by_program)
+    if (!should_keep_versions && is_noticeable && !file.is_kept && usages_.use_path(file.path).is_read_by_program)
       replaced_inputs_.emplace_back(file, output.position);
 
     const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
     editor_.keep_before_output(file, end_position);
-    for (const auto& [path, change] : get_descendants(view_.changes, file.path))
+    for (const auto& [path, change] : overlay_.list_descendants(file.path))
       editor_.keep_before_output(view_.resolve_path(path, false, internal_access), end_position);
     // The program may have used the original before an earlier launch, or moved it with its directory.
-    reset_usage(file, output, is_used || is_noticeable || !is_original).output_task_position =
-        output.position + (is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1);
-    const auto members = get_descendants(view_.changes, file.path);
-    view_.changes.erase(members.begin(), members.end());
+    const std::uint64_t last_point =
+        is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1;
+    add_usage(file, output, output.position + last_point, is_used || is_noticeable || !is_original);
+    overlay_.remove_descendants(file.path);
     add_parent_directories(file.path, output);
     // If the task is skipped, a new rank 0 must remove its own original, whichever file the program has removed.
-    if (const auto change = view_.changes.find(file.path); output.is_predicated && change != view_.changes.end() &&
-                                                           change->second.source == FileSource::program &&
-                                                           change->second.kind == FileKind::absent)
-      change->second.was_original = true;
-    view_.has_exact_times &= !output.is_predicated || is_original;
-    FileView::Change change{FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
-                            file.path, output.position + 1};
+    if (OverlayEntry removal = overlay_.copy_entry(file.path); output.is_predicated &&
+                                                               overlay_.has_source(file.path, FileSource::program) &&
+                                                               removal.kind == FileKind::absent) {
+      removal.was_original = true;
+      overlay_.set_entry(file.path, std::move(removal));
+    }
+    if (output.is_predicated && !is_original) view_.disable_visible_times();
+    OverlayEntry change{FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "", file.path,
+                        output.position + 1};
     change.visible_time = output.visible_time;
     editor_.set_change(file.path, std::move(change));
   }
-  if (should_keep_versions && is_observed) view_.journal.prepare_sync()();
+  if (should_keep_versions && is_observed) journal_.prepare_sync()();
 } catch (const std::system_error&) {  // The path is invalid, which the task reports.
 }
 

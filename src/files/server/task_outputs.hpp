@@ -80,10 +80,15 @@ class TaskOutputs {
   /// Adds the missing directories above `path`, which the task of `output` creates, to the view.
   void add_parent_directories(const std::string& path, const OutputDeclaration& output);
   /// `output` replaces `file`. Without `needs_original`, the view forgets the attributes of the original.
-  FileView::Usage& reset_usage(const FileState& file, const OutputDeclaration& output, bool needs_original);
+  void add_usage(const FileState& file, const OutputDeclaration& output, std::uint64_t task_position,
+                 bool needs_original);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
+  Overlay& overlay_ = view_.get_overlay();
+  PathUsages& usages_ = view_.get_usages();
   ViewEditor& editor_;
   AttributeChanges& attributes_;
   Counters& counters_;

@@ -9,7 +9,7 @@
 namespace reprise::files {
 
 void TaskReads::report_conflict(const std::string& name) const {
-  if (view_.role.are_launches_synchronous) return;
+  if (view_.get_role().are_launches_synchronous) return;
   throw LaunchConflictError(
       fmt::format("tasks use {}, which code outside tasks changes or has open for writing", name));
 }
@@ -19,10 +19,10 @@ void TaskReads::check_unchanged(FileId id, const std::string& name, const Access
 }
 
 void TaskReads::add_reader(FileId id, const std::string& name, const Access& access, bool is_permanent) {
-  if (view_.role.are_launches_synchronous) return;
+  if (view_.get_role().are_launches_synchronous) return;
   check_unchanged(id, name, access);
   // A process that one task has started may serve any later one.
-  const std::uint64_t position = is_permanent || access.pid != view_.issuing_pid
+  const std::uint64_t position = is_permanent || access.pid != view_.get_issuing_pid()
                                      ? max_position
                                      : std::max(access.caller.position, access.caller.running_positions.last);
   Reader& reader = readers_[id];
@@ -35,7 +35,7 @@ void TaskReads::forget_file(FileId id) {
 }
 
 bool TaskReads::is_open(FileId id, bool is_writable) const {
-  return std::ranges::any_of(list_open_files(view_.issuing_pid, view_.issuing_pid),
+  return std::ranges::any_of(list_open_files(view_.get_issuing_pid(), view_.get_issuing_pid()),
                              [&](const OpenFile& file) { return file.id == id && file.is_writable == is_writable; });
 }
 
@@ -50,17 +50,17 @@ bool TaskReads::is_open_for_writing(FileId id) {
 std::uint64_t TaskReads::add_change(FileId id, std::uint64_t position, std::uint64_t offset) {
   if (const auto reader = readers_.find(id); reader != readers_.end()) {
     // A finished task may have kept its descriptor for later ones.
-    if (reader->second.last_position >= view_.oldest_task_position || is_open(id, false))
+    if (reader->second.last_position >= view_.get_task_states().get_oldest_task_position() || is_open(id, false))
       report_conflict(reader->second.name);
   }
   forget_file(id);
-  if (view_.oldest_task_position >= position) return 0;
+  if (view_.get_task_states().get_oldest_task_position() >= position) return 0;
   if (changes_.emplace(id, position).second) change_order_.emplace_back(id, position);
   auto& shared_position = counters_.change_positions[hash_file_id(id) % change_index_count];
   shared_position = std::max(shared_position.load(), position);
   std::uint64_t end_offset = 0;
   for (const auto& [key, mapping] : read_mappings_) {
-    if (mapping.id != id || key.first != view_.issuing_pid) continue;
+    if (mapping.id != id || key.first != view_.get_issuing_pid()) continue;
     if (offset < mapping.end_offset) report_conflict(mapping.name);
     end_offset = std::max(end_offset, mapping.end_offset);
   }
@@ -89,7 +89,8 @@ void TaskReads::add_write_mapping(pid_t pid, std::uint64_t address, FileId id, s
 }
 
 void TaskReads::add_read_mapping(pid_t pid, std::uint64_t address, ReadMapping mapping) {
-  if (view_.issuing_pid == 0 || pid == view_.issuing_pid) read_mappings_[{pid, address}] = std::move(mapping);
+  if (view_.get_issuing_pid() == 0 || pid == view_.get_issuing_pid())
+    read_mappings_[{pid, address}] = std::move(mapping);
 }
 
 TaskReads::ReadMapping* TaskReads::find_read_mapping(pid_t pid, std::uint64_t address) {
@@ -106,7 +107,7 @@ void TaskReads::remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t p
 void TaskReads::remove_exited_processes(std::uint64_t position) {
   for (auto entry = write_mappings_.begin(); entry != write_mappings_.end();) {
     const auto [pid, address] = entry->first;
-    if (pid != view_.issuing_pid && kill(pid, 0) != 0 && errno == ESRCH) {
+    if (pid != view_.get_issuing_pid() && kill(pid, 0) != 0 && errno == ESRCH) {
       ++entry;
       remove_mapping(pid, address, position);
     } else {
@@ -117,8 +118,8 @@ void TaskReads::remove_exited_processes(std::uint64_t position) {
 
 void TaskReads::update_counters() {
   counters_.has_child_mappings =
-      !write_mappings_.empty() && (write_mappings_.begin()->first.first != view_.issuing_pid ||
-                                   write_mappings_.rbegin()->first.first != view_.issuing_pid);
+      !write_mappings_.empty() && (write_mappings_.begin()->first.first != view_.get_issuing_pid() ||
+                                   write_mappings_.rbegin()->first.first != view_.get_issuing_pid());
 }
 
 }  // namespace reprise::files

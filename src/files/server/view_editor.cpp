@@ -5,8 +5,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/directory_listing.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/version_retention.hpp"
 
 namespace reprise::files {
 namespace {
@@ -30,63 +32,33 @@ std::optional<std::uint64_t> hash_real_file(VersionJournal& journal, const std::
 
 }  // namespace
 
-bool ViewEditor::needs_task_state(const std::string& path, std::uint64_t end_position) const {
-  if (!view_.role.is_executing || view_.oldest_task_position >= end_position) return false;
-  const auto states = view_.states_for_tasks.find(path);
-  return states == view_.states_for_tasks.end() || states->second.back().end_position < end_position;
-}
-
-void ViewEditor::add_task_state(FileView::TaskState state) {
-  task_state_paths_.push_back(state.file.path);
-  view_.states_for_tasks[task_state_paths_.back()].push_back(std::move(state));
-}
-
 std::uint64_t ViewEditor::get_last_task_change(std::uint64_t position) const {
-  return std::max(
-      task_reads_.get_last_change_position(position),
-      task_state_paths_.empty() ? 0 : view_.states_for_tasks.at(task_state_paths_.back()).back().end_position);
+  return std::max(task_reads_.get_last_change_position(position), task_states_.get_last_change_position());
 }
 
 void ViewEditor::release_task_states(std::uint64_t position) {
-  view_.oldest_task_position = position;
   task_reads_.release_changes(position);
-  for (; !task_state_paths_.empty(); task_state_paths_.pop_front()) {
-    const auto states = view_.states_for_tasks.find(task_state_paths_.front());
-    const FileView::TaskState& state = states->second.front();
-    if (state.end_position > position) return;
-    if (is_within(state.file.location, view_.options.private_directory)) unlink(state.file.location.c_str());
-    states->second.pop_front();
-    if (states->second.empty()) view_.states_for_tasks.erase(states);
-  }
-}
-
-void ViewEditor::forget_absence(const std::string& path) {
-  const auto states = view_.states_for_tasks.find(path);
-  if (states == view_.states_for_tasks.end()) return;
-  for (FileView::TaskState& state : states->second) {
-    if (state.is_resolved && !state.file.exists()) state = {state.end_position, {{}, path, FileSource::task}, false};
-  }
+  task_states_.release_states(position);
 }
 
 void ViewEditor::keep_before_output(const FileState& file, std::uint64_t end_position) {
-  for (std::string directory = get_parent_path(file.path); !directory.empty(); directory = get_parent_path(directory)) {
-    if (std::exchange(view_.usages[directory].holds_outputs, true)) break;
-  }
-  if (view_.usages[file.path].is_looked_up_by_task || view_.usages[get_parent_path(file.path)].is_listed_by_task)
-    view_.announce_absence(file);
-  if (!needs_task_state(file.path, end_position)) return;
+  usages_.mark_directories_above_output(file.path);
+  if (usages_.use_path(file.path).task_access != TaskAccess::none ||
+      usages_.use_path(get_parent_path(file.path)).task_access == TaskAccess::listing)
+    view_.get_path_notes().record_absence(file);
+  if (!role_.is_executing || !task_states_.needs_state(file.path, end_position)) return;
   if (!file.is_versioned() || (file.source == FileSource::original && !file.exists()))
     return keep_for_tasks(file, end_position, false);
   // The output is published only after those tasks, so the real file needs no copy.
-  const FileKind kind = view_.changes.contains(file.path) ? view_.changes.at(file.path).kind : file.kind;
-  add_task_state({end_position, {{kind}, file.path, file.source, "", file.first_path, file.version}, false});
+  const FileKind kind = overlay_.contains(file.path) ? overlay_.get_entries().at(file.path).kind : file.kind;
+  task_states_.add_state({end_position, {{kind}, file.path, file.source, "", file.first_path, file.version}, false});
 }
 
 void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_position, bool is_modified) {
-  if (!needs_task_state(file.path, end_position)) return;
-  if (file.source == FileSource::task && file.exists()) return add_task_state({end_position, file, false});
+  if (!role_.is_executing || !task_states_.needs_state(file.path, end_position)) return;
+  if (file.source == FileSource::task && file.exists()) return task_states_.add_state({end_position, file, false});
   if (file.source == FileSource::output)
-    return add_task_state(
+    return task_states_.add_state(
         {end_position, {{file.kind}, file.path, file.source, "", file.first_path, file.version}, false});
   FileState state = file;
   state.location.clear();
@@ -98,7 +70,7 @@ void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_positio
       std::error_code error;
       std::filesystem::copy_symlink(file.location, location, error);
       if (!error) state.location = location;
-    } else if (view_.role.are_launches_synchronous) {
+    } else if (role_.are_launches_synchronous) {
       return;  // Another thread of the program makes the change, possibly for the running task.
     }
     state.is_outdated = state.location.empty();
@@ -107,12 +79,12 @@ void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_positio
       return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), end_position, is_modified);
     }
   }
-  add_task_state({end_position, std::move(state)});
+  task_states_.add_state({end_position, std::move(state)});
 }
 
 void ViewEditor::wait_for_linked_outputs(const FileState& file, const Access& access) {
-  if (file.kind == FileKind::symlink && view_.role.is_writer() && access.caller.can_wait &&
-      view_.usages[file.path].linked_version > view_.published_position) {
+  if (file.kind == FileKind::symlink && role_.is_writer() && access.caller.can_wait &&
+      usages_.use_path(file.path).linked_version > view_.get_output_resolver().get_published_position()) {
     throw RetryRequest{};
   }
 }
@@ -121,60 +93,58 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   const bool is_moved = retirement == Retirement::moved;
   wait_for_linked_outputs(file, access);
   directory_attributes_.keep_time(get_parent_path(file.path));
-  view_.usages[get_parent_path(file.path)].has_changed_entries = true;
+  usages_.set_modification(get_parent_path(file.path), Modification::directory_entries);
   // A further link of a file that stays would be visible to the program.
   keep_for_tasks(
       file, access.caller.position,
       retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
   end_position_ = access.caller.position + 1;
   if (file.source == FileSource::original && !file.exists())
-    view_.usages[file.path].creation_position = access.caller.position;
-  if (!view_.role.is_writer()) return;
+    usages_.set_creation_position(file.path, access.caller.position);
+  if (!role_.is_writer()) return;
   // An earlier writer has been here.
-  if ((file.source == FileSource::original || !file.exists()) && view_.journal.get_versions().contains(file.path) &&
+  if ((file.source == FileSource::original || !file.exists()) && journal_.get_versions().contains(file.path) &&
       read_attributes(file.path) != file) {
     real_files_.check_epoch();
     back_up_file(view_, file.path, file.is_kept ? file.location : "");
   }
   if (!file.is_versioned()) return;
   const std::uint64_t position = access.caller.position;
-  view_.keep_version(file, {position, is_moved ? max_position : position, is_moved, is_temporary, false, true});
+  keep_version(view_, file, {position, is_moved ? max_position : position, is_moved, is_temporary, false, true});
   // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
   // result either way, and the next checkpoint syncs the entries.
-  const FileView::Usage& usage = view_.usages[file.first_path];
+  const PathUsage& usage = usages_.use_path(file.first_path);
   const std::string directory = get_parent_path(file.path);
-  const bool is_read = usage.is_read || (file.exists() && view_.has_task_inputs(directory));
-  const bool is_listed = view_.is_listed(directory);
+  const bool is_read = usage.is_read() || (file.exists() && path_notes_.has_task_inputs(directory));
+  const bool is_listed = usages_.is_listed(directory);
   const bool is_clearing = file.exists() && retirement == Retirement::removed && !is_read && is_listed;
   // An existing file that the program continues, renames or replaces by a copy is needed although it is not observed.
-  const bool is_needed = usage.is_observed || is_read || is_listed || file.exists();
-  if (is_needed && !is_clearing && !is_moving_directory_) view_.journal.prepare_sync()();
+  const bool is_needed = usage.is_observed() || is_read || is_listed || file.exists();
+  if (is_needed && !is_clearing && !is_moving_directory_) journal_.prepare_sync()();
 }
 
-void ViewEditor::set_change(const std::string& path, FileView::Change change) {
+void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
   has_created_symlink_ |= change.kind == FileKind::symlink;
-  FileView::Change& entry = view_.changes[path];
+  OverlayEntry entry = overlay_.copy_entry(path);
   const bool is_declaration = change.source == FileSource::output && change.first_path == path;
   change.end_position = is_declaration || change.kind == FileKind::directory ? entry.end_position : end_position_;
   if (!is_declaration || !entry.location.empty()) {
     ++change_count_;
     ++counters_.write_access_count;
   }
-  if (view_.role.is_writer() && !is_declaration && change.kind != FileKind::absent)
-    view_.created_outputs.add_program_file(path);
-  if (!is_declaration) view_.missing_outputs.erase(path);
-  view_.records.get_log().add_change(path);
+  if (role_.is_writer() && !is_declaration && change.kind != FileKind::absent)
+    view_.get_created_outputs().add_program_file(path);
+  if (!is_declaration) view_.get_output_resolver().remove_missing_output(path);
+  records_.get_log().add_change(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   const std::int64_t time =
       is_declaration && change.visible_time.time != 0 ? change.visible_time.time : get_file_time();
-  const VisibleTime directory_time = view_.create_visible_time(time, view_.records.get_start_time());
+  const VisibleTime directory_time = view_.create_visible_time(time, records_.get_start_time());
   if (change.kind == FileKind::directory && change.source == FileSource::program) change.visible_time = directory_time;
-  if (const auto parent = view_.changes.find(get_parent_path(path)); parent != view_.changes.end() &&
-                                                                     parent->second.source == FileSource::program &&
-                                                                     (is_declaration || entry.kind != change.kind))
-    parent->second.visible_time = directory_time;
-  entry = std::move(change);
+  if (overlay_.has_source(get_parent_path(path), FileSource::program) && (is_declaration || entry.kind != change.kind))
+    overlay_.set_visible_time(get_parent_path(path), directory_time);
+  overlay_.set_entry(path, std::move(change));
   // Python, for one, lists a directory again only if its time has changed.
   if (const std::string* proxy = private_files_.find_proxy(get_parent_path(path)))
     utimensat(AT_FDCWD, proxy->c_str(), nullptr, 0);
@@ -183,20 +153,20 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
 void ViewEditor::mark_removed(const FileState& file) {
   const std::string& path = file.path;
   const bool was_original = file.source == FileSource::original && file.first_path == path;
-  const bool is_temporary = view_.changes[path].is_temporary;
+  const bool is_temporary = overlay_.copy_entry(path).is_temporary;
   set_change(path, {.was_original = was_original});
   directory_attributes_.forget_directory(path);
   private_files_.remove_proxy(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.
   forgotten_paths_.set(get_path_bit(path));
-  view_.changes.erase(path);
-  view_.usages.erase(path);
-  view_.records.forget_lookup(path);
+  overlay_.remove_entry(path);
+  usages_.forget_path(path);
+  records_.forget_lookup(path);
   if (is_moving_directory_) {
     moved_temporary_paths_.push_back(path);
-  } else if (view_.role.is_writer()) {
-    view_.journal.remove_versions(path);
+  } else if (role_.is_writer()) {
+    journal_.remove_versions(path);
   }
 }
 
@@ -204,7 +174,7 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
                               const std::function<void(const std::string& location)>& create) {
   is_temporary &= file.source == FileSource::original;
   retire_entry(file, access, Retirement::modified, is_temporary);
-  const bool is_writer = view_.role.is_writer();
+  const bool is_writer = role_.is_writer();
   const std::string location =
       is_writer ? real_files_.allocate_location(file.path) : private_files_.allocate_location();
   try {
@@ -232,28 +202,28 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
 void ViewEditor::announce_task_read(const FileState& file) {
   const std::string directory = get_parent_path(file.first_path);
   if (file.source != FileSource::original || !task_directories_.insert(directory).second) return;
-  view_.add_task_inputs(directory);
-  if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
+  path_notes_.record_task_inputs(directory);
+  if (journal_.read_new_entries(file.first_path)) throw RetryRequest{};
 }
 
 Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags) {
-  if (!view_.role.is_writer() || file.source != FileSource::original || file.link_count != 1 || file.is_kept ||
+  if (!role_.is_writer() || file.source != FileSource::original || file.link_count != 1 || file.is_kept ||
       file.location != file.path) {
     return Descriptor();
   }
   Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
   const std::uint64_t position = access.caller.position;
-  view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
-  if (view_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
+  keep_version(view_, file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
+  if (path_notes_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
   retire_entry(file, access, Retirement::modified);
-  view_.mark_directory(file.path);
+  real_files_.mark_directory(file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
   return descriptor;
 }
 
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
-  if (view_.role.is_writer()) real_files_.check_epoch();
+  if (role_.is_writer()) real_files_.check_epoch();
   task_reads_.add_change(read_file_id(file.location), access.caller.position,
                          (open_flags & O_TRUNC) != 0 ? 0 : unknown_size);
   ++change_count_;
@@ -264,7 +234,7 @@ void ViewEditor::create_directory(const FileState& file, const Access& access, m
   retire_entry(file, access, Retirement::removed, is_temporary);
   if (changes_real_entries()) {
     real_files_.create_directory(file.path, mode);
-  } else if (!view_.role.is_writer()) {
+  } else if (!role_.is_writer()) {
     private_files_.get_proxy(file.path, mode);
   }
   set_change(file.path, {.kind = FileKind::directory, .is_temporary = is_temporary});
@@ -282,11 +252,10 @@ void ViewEditor::remove_entry(const FileState& file, const Access& access) {
 }
 
 FileState ViewEditor::locate_real_inode(FileState source, const std::string& path) {
-  const auto change = view_.changes.find(path);
-  if (source.source == FileSource::output && change != view_.changes.end() &&
-      change->second.first_path == source.first_path && change->second.version == source.version &&
-      read_attributes(path).kind == FileKind::regular && has_kept_content(source) &&
-      read_attributes(path).size == source.size &&
+  const OverlayEntry* change = overlay_.find_entry(path);
+  if (source.source == FileSource::output && change != nullptr && change->first_path == source.first_path &&
+      change->version == source.version && read_attributes(path).kind == FileKind::regular &&
+      has_kept_content(source) && read_attributes(path).size == source.size &&
       (read_file_id(path) == read_file_id(source.location) || is_prefix_of(path, source.location))) {
     source.location = path;
   }
@@ -321,9 +290,9 @@ void ViewEditor::restore_real_file(const FileState& file, mode_t mode, bool need
 bool ViewEditor::matches_real_tree(const FileState& directory) {
   if (!read_attributes(directory.path).is_directory()) return false;
   std::map<std::string, FileKind> real_entries = read_directory(directory.path);
-  const std::string marker = view_.journal.get_marker_path(directory.path + '/');
+  const std::string marker = journal_.get_marker_path(directory.path + '/');
   real_entries.erase(get_file_name(marker));
-  if (real_entries != view_.list_directory(directory, internal_access)) return false;
+  if (real_entries != list_entries(view_, directory, internal_access)) return false;
   return std::ranges::all_of(real_entries, [&](const auto& entry) {
     const FileState file = view_.resolve_entry(directory, entry.first, internal_access);
     if (file.is_directory()) return matches_real_tree(file);
@@ -333,7 +302,7 @@ bool ViewEditor::matches_real_tree(const FileState& directory) {
 
 void ViewEditor::move_entry(const FileState& source, const FileState& destination, const Access& access) {
   // A real directory that holds the files of later launches, or of a failed epoch, must stay.
-  if (!view_.role.is_writer() || !source.is_directory() || !matches_real_tree(source) ||
+  if (!role_.is_writer() || !source.is_directory() || !matches_real_tree(source) ||
       (read_attributes(destination.path).exists() && !(destination.exists() && matches_real_tree(destination)))) {
     return move_tree(source, destination, access);
   }
@@ -344,10 +313,10 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
   };
   try {
     move_tree(source, destination, access);
-    view_.journal.prepare_sync()();
+    journal_.prepare_sync()();
     real_files_.move_file(source.path, destination.path);
     // A real file without an entry counts as an original, for the other nodes and for a recovery.
-    for (const std::string& path : moved_temporary_paths_) view_.journal.remove_versions(path);
+    for (const std::string& path : moved_temporary_paths_) journal_.remove_versions(path);
   } catch (const std::system_error& error) {
     throw Error(fmt::format("cannot rename {} to {}: {}", view_.format_path(source.path),
                             view_.format_path(destination.path), error.what()));
@@ -357,15 +326,15 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
 void ViewEditor::move_tree(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.exists()) return;  // Its task was skipped.
   // The real rename follows the changes of the view, which then no longer shows the outputs that it ends.
-  if (is_moving_directory_ && source.source == FileSource::output && view_.changes.contains(source.path))
+  if (is_moving_directory_ && source.source == FileSource::output && overlay_.contains(source.path))
     real_files_.prepare_removal(source.path);
   if (source.is_directory()) {
-    if (!view_.role.is_writer()) directory_attributes_.get_proxy(source);
+    if (!role_.is_writer()) directory_attributes_.get_proxy(source);
     const std::string* proxy = private_files_.find_proxy(source.path);
     const std::optional<std::int64_t> time = proxy != nullptr ? read_directory_time(*proxy) : std::nullopt;
     const FileAttributes real = read_attributes(source.path);
     if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
-    for (const auto& [name, kind] : view_.list_directory(source, access)) {
+    for (const auto& [name, kind] : list_entries(view_, source, access)) {
       if (name == bytecode_cache_name) {  // It is no part of the view.
         if (changes_real_entries()) rename((source.path + '/' + name).c_str(), (destination.path + '/' + name).c_str());
         continue;
@@ -375,12 +344,14 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     }
     if (time) set_modification_time(*proxy, *time);
     if (changes_real_entries() && real.is_directory()) chmod(destination.path.c_str(), real.mode);
-    if (is_moving_directory_) unlink(view_.journal.get_marker_path(source.path + '/').c_str());
+    if (is_moving_directory_) unlink(journal_.get_marker_path(source.path + '/').c_str());
     private_files_.rename_proxy(source.path, destination.path);
     // The real rename replaces the destination, so no node may stage a later output there before it.
-    view_.changes.try_emplace(destination.path, FileView::Change{.kind = FileKind::directory})
-        .first->second.end_position = access.caller.position + 1;
-    view_.changes[destination.path].visible_time = source.visible_time;
+    OverlayEntry moved = overlay_.contains(destination.path) ? overlay_.copy_entry(destination.path)
+                                                             : OverlayEntry{.kind = FileKind::directory};
+    moved.end_position = access.caller.position + 1;
+    moved.visible_time = source.visible_time;
+    overlay_.set_entry(destination.path, std::move(moved));
     return remove_entry(source, access);
   }
   output_history_.prepare_link(source);
@@ -391,7 +362,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     if (is_writer) link_version(locate_real_inode(source, source.path), destination.path);
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
-  } else if (source.location == source.path && view_.role.is_writer()) {
+  } else if (source.location == source.path && role_.is_writer()) {
     if (is_writer) real_files_.move_file(source.path, destination.path);
     set_change(destination.path, {.kind = source.kind, .location = destination.path});
   } else {
@@ -400,8 +371,8 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {.kind = source.kind, .location = location});
   }
-  view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
-  view_.changes[destination.path].visible_time = source.visible_time;
+  overlay_.set_copied_key(destination.path, overlay_.copy_entry(source.path).copied_key);
+  overlay_.set_visible_time(destination.path, source.visible_time);
   mark_removed(source);
 }
 
@@ -409,55 +380,48 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   if (!source.is_versioned()) {
     replace_file(destination, access, false,
                  [&](const std::string& location) { std::filesystem::create_hard_link(source.location, location); });
-    view_.changes[destination.path].visible_time = source.visible_time;
+    overlay_.set_visible_time(destination.path, source.visible_time);
     if (source.source == FileSource::program)
-      view_.changes[destination.path].copied_key = view_.changes[source.path].copied_key;
+      overlay_.set_copied_key(destination.path, overlay_.copy_entry(source.path).copied_key);
     return;
   }
   output_history_.prepare_link(source);
   retire_entry(destination, access);
-  view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
-  if (view_.role.is_writer()) {
+  usages_.add_program_read(source.first_path);  // Its content must outlast either path.
+  if (role_.is_writer()) {
     link_version(locate_real_inode(source, source.path), destination.path);
-    view_.keep_version(source, {.is_permanent = true});
+    keep_version(view_, source, {.is_permanent = true});
   }
   set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
-  view_.changes[destination.path].visible_time = source.visible_time;
+  overlay_.set_visible_time(destination.path, source.visible_time);
 }
 
-void ViewEditor::skip_to_position(std::uint64_t position) {
-  std::erase_if(view_.changes, [](const auto& entry) { return entry.second.kind == FileKind::absent; });
-  view_.skipped_position = position;
-  view_.has_exact_times = false;
-}
-
-void ViewEditor::keep_original(const std::string& path, const FileView::Change& change) {
-  const std::optional<FileAttributes> attributes = view_.usages[path].original_attributes;
-  if (!attributes || view_.journal.get_versions().contains(path)) return;
+void ViewEditor::keep_original(const std::string& path, const OverlayEntry& change) {
+  const std::optional<FileAttributes> attributes = usages_.use_path(path).original_attributes;
+  if (!attributes || journal_.get_versions().contains(path)) return;
   // The journal forgets a temporary file that was removed, so this may be a new file of the user.
-  if (view_.journal.get_recent_epochs().size() > 1 && change.source == FileSource::program)
+  if (journal_.get_recent_epochs().size() > 1 && change.source == FileSource::program)
     back_up_file(view_, path, change.location);
   FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
-  view_.keep_version(original, {0, 0, true, change.is_temporary, false, change.source == FileSource::program});
+  keep_version(view_, original, {0, 0, true, change.is_temporary, false, change.source == FileSource::program});
 }
 
 void ViewEditor::keep_absent_originals() {
-  view_.journal.read_new_entries({});
-  if (view_.journal.get_writer_epoch() >= view_.role.start_epoch) return;
+  journal_.read_new_entries({});
+  if (journal_.get_writer_epoch() >= role_.start_epoch) return;
   std::vector<std::string> vacated_paths;
-  for (const auto& [path, change] : view_.changes) {
+  for (const auto& [path, change] : overlay_.get_entries()) {
     const bool is_created_by_task =
-        (change.source == FileSource::output && change.first_path == path) || view_.usages[path].holds_outputs;
-    if (is_created_by_task && view_.usages[path].original_attributes == FileAttributes{}) keep_original(path, change);
+        (change.source == FileSource::output && change.first_path == path) || usages_.use_path(path).is_above_output;
+    if (is_created_by_task && usages_.use_path(path).original_attributes == FileAttributes{})
+      keep_original(path, change);
     // The program has renamed or linked this original, and the restoration of an output is about to replace it.
-    const auto first = view_.changes.find(change.first_path);
-    if (change.source != FileSource::original || first == view_.changes.end() ||
-        first->second.source != FileSource::output)
-      continue;
-    keep_original(first->first, first->second);
-    if (first->second.end_position != 0) vacated_paths.push_back(first->first);
+    const OverlayEntry* first = overlay_.find_entry(change.first_path);
+    if (change.source != FileSource::original || first == nullptr || first->source != FileSource::output) continue;
+    keep_original(change.first_path, *first);
+    if (first->end_position != 0) vacated_paths.push_back(change.first_path);
   }
-  view_.journal.prepare_sync()();
+  journal_.prepare_sync()();
   // The output may be a store, or stay on another machine.
   for (const std::string& path : vacated_paths) {
     if (const FileState original = view_.find_original(path);
@@ -466,7 +430,7 @@ void ViewEditor::keep_absent_originals() {
   }
 }
 
-void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
+void ViewEditor::install_copy(const std::string& path, const OverlayEntry& change) {
   private_files_.require_complete_copies(view_.format_path(path));
   const std::string location = real_files_.allocate_location(path);
   // The copies share one file system. read_file_id() would follow a symbolic link.
@@ -481,7 +445,7 @@ void ViewEditor::install_copy(const std::string& path, FileView::Change& change)
 void ViewEditor::restore_copy_times() {
   constexpr std::int64_t time_step_nanoseconds = 1000;  // A time in seconds as a double resolves this much.
   std::multimap<std::int64_t, std::string, std::greater<>> paths_by_time;
-  for (const auto& [path, change] : view_.changes) {
+  for (const auto& [path, change] : overlay_.get_entries()) {
     if (change.kind == FileKind::regular && !change.location.empty() && change.location != path)
       paths_by_time.emplace(read_attributes(change.location).modification_time, path);
   }
@@ -491,11 +455,11 @@ void ViewEditor::restore_copy_times() {
     std::int64_t change_time = INT64_MAX;
   } limits, next_limits;
   std::int64_t previous_copy_time = INT64_MAX;
-  const std::int64_t start_time = view_.journal.read_start_time();
+  const std::int64_t start_time = journal_.read_start_time();
   for (const auto& [copy_time, path] : paths_by_time) {
     // The order of the copies within one tick of the clock is unknown, so they do not limit each other.
     if (std::exchange(previous_copy_time, copy_time) != copy_time) limits = next_limits;
-    const std::string& location = view_.changes.at(path).location;
+    const std::string& location = overlay_.get_entries().at(path).location;
     const FileAttributes real = read_attributes(path);
     // The program has set that time, or has not changed the file.
     if (real.modification_time == copy_time || copy_time > read_change_time(location)) continue;
@@ -510,8 +474,9 @@ void ViewEditor::restore_copy_times() {
     }
     if (time == copy_time) continue;
     set_modification_time(location, time);
-    VisibleTime& visible_time = view_.changes.at(path).visible_time;  // A file system may round to seconds.
-    visible_time = {visible_time.translate_time(copy_time), time - time % nanoseconds_per_second, time};
+    const std::int64_t visible_time = overlay_.copy_entry(path).visible_time.translate_time(copy_time);
+    // A file system may round to seconds.
+    overlay_.set_visible_time(path, {visible_time, time - time % nanoseconds_per_second, time});
     next_limits.modification_time = std::min(next_limits.modification_time, time - time_step_nanoseconds);
   }
 }
@@ -523,19 +488,19 @@ void ViewEditor::install_version(const std::string& path) {
   const bool is_restored = !restored_location.empty() && !has_kept_content(source);
   if (is_restored) static_cast<FileAttributes&>(source) = read_attributes(source.location = restored_location);
   // See OutputHistory::expire_removed_outputs().
-  if (const KeptVersion* kept = view_.journal.find_version(source.first_path, source.version);
+  if (const KeptVersion* kept = journal_.find_version(source.first_path, source.version);
       source.source == FileSource::output && source.is_kept && source.location.empty() && kept != nullptr &&
-      kept->expiry_position + 1 == view_.changes.at(path).end_position) {
+      kept->expiry_position + 1 == overlay_.get_entries().at(path).end_position) {
     return;
   }
   // Without the journal and the copies, a machine has at most the latest output of each path.
   bool is_available = source.exists();
   if (source.source == FileSource::output && !source.is_kept && !is_restored) {
     for (std::string prefix = source.first_path; !prefix.empty(); prefix = get_parent_path(prefix))
-      is_available &= view_.usages[prefix].output_version <= source.version;
+      is_available &= usages_.use_path(prefix).output.last_version <= source.version;
   }
   if (is_available) {
-    view_.keep_version(source, {.needs_content = true});
+    keep_version(view_, source, {.needs_content = true});
     if (read_attributes(path) != view_.find_original(path)) back_up_file(view_, path, source.location);
   } else {
     source.location.clear();
@@ -548,7 +513,7 @@ void ViewEditor::install_version(const std::string& path) {
 
 bool ViewEditor::has_kept_tree(const FileState& file) {
   if (!file.is_directory()) return file.is_versioned() && has_kept_content(file);
-  return file.is_complete && std::ranges::all_of(view_.list_directory(file, internal_access), [&](const auto& entry) {
+  return file.is_complete && std::ranges::all_of(list_entries(view_, file, internal_access), [&](const auto& entry) {
            return has_kept_tree(view_.resolve_entry(file, entry.first, internal_access));
          });
 }
@@ -559,23 +524,23 @@ void ViewEditor::link_tree(const FileState& file) {
     back_up_file(view_, file.path, file.location);
     real_files_.prepare_removal(file.path);  // Before the temporary file of link_version() changes the store.
     // Compressors refuse a file that has a second link. FileView::keep_version() separates only the others at a read.
-    const KeptVersion* kept = view_.journal.find_version(file.first_path, file.version);
+    const KeptVersion* kept = journal_.find_version(file.first_path, file.version);
     return link_version(file, file.path, kept != nullptr && kept->is_permanent);
   }
-  for (const auto& [name, kind] : view_.list_directory(file, internal_access))
+  for (const auto& [name, kind] : list_entries(view_, file, internal_access))
     link_tree(view_.resolve_entry(file, name, internal_access));
 }
 
 void ViewEditor::restore_ended_output(const std::string& path, std::uint64_t version) {
-  const KeptVersion* kept = view_.journal.find_version(path, version);
+  const KeptVersion* kept = journal_.find_version(path, version);
   if (kept == nullptr || kept->version != version) return;
   const FileState file = view_.resolve_path(path, false, internal_access);
   if (kept->is_changed_by_program) {
     if (has_kept_tree(file)) link_tree(file);
   } else if (file.is_directory() && read_attributes(path).is_directory()) {
     // The program may have ended only some members of a store.
-    for (const auto& [name, kind] : view_.list_directory(file, internal_access)) {
-      if (const std::string member_path = fmt::format("{}/{}", path, name); !view_.changes.contains(member_path))
+    for (const auto& [name, kind] : list_entries(view_, file, internal_access)) {
+      if (const std::string member_path = fmt::format("{}/{}", path, name); !overlay_.contains(member_path))
         restore_ended_output(member_path, version);
     }
   }
@@ -584,45 +549,44 @@ void ViewEditor::restore_ended_output(const std::string& path, std::uint64_t ver
 void ViewEditor::remove_later_members(const std::string& directory) {
   for (const auto& [name, kind] : read_directory(directory)) {
     const std::string path = Path(directory) / name;
-    const auto change = view_.changes.find(path);
-    if (change == view_.changes.end() && !name.starts_with(hidden_name_prefix)) {
+    const OverlayEntry* change = overlay_.find_entry(path);
+    if (change == nullptr && !name.starts_with(hidden_name_prefix)) {
       back_up_tree(view_, path);
       real_files_.remove_tree(path);
-    } else if (change != view_.changes.end() && change->second.source == FileSource::program &&
-               kind == FileKind::directory) {
+    } else if (change != nullptr && change->source == FileSource::program && kind == FileKind::directory) {
       remove_later_members(path);
     }
   }
 }
 
-void ViewEditor::install_removal(const std::string& path, const FileView::Change& change) {
+void ViewEditor::install_removal(const std::string& path, const OverlayEntry& change) {
   // Another file in the place of a removed original is the user's, or one that the program will write again.
   const FileAttributes real = read_attributes(path);
   const bool is_original = real == view_.find_original(path);
   if (!is_original && change.was_original) return;
   // The program has removed an output, which is still there or which this epoch has restored.
-  const std::uint64_t version = view_.usages[path].output_version;
-  const KeptVersion* output = version != 0 ? view_.journal.find_version(path, version) : nullptr;
+  const std::uint64_t version = usages_.use_path(path).output.last_version;
+  const KeptVersion* output = version != 0 ? journal_.find_version(path, version) : nullptr;
   const bool is_output = version != 0 && (output == nullptr || output->version != version || real == *output ||
-                                          read_change_time(path) >= view_.role.start_time);
+                                          read_change_time(path) >= role_.start_time);
   if (version != 0 ? !is_output : !is_original) back_up_file(view_, path);
   real_files_.remove_file(path);
 }
 
 std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::vector<OpenFile>& open_files) {
   std::vector<std::pair<int, std::string>> reopened_files;
-  if (view_.usages.empty() && view_.changes.empty()) return reopened_files;
+  if (usages_.get_entries().empty() && overlay_.get_entries().empty()) return reopened_files;
   real_files_.check_epoch();
   // The journal of this machine lacks the originals if another machine had rank 0.
-  for (const auto& [path, change] : view_.changes) keep_original(path, change);
-  view_.journal.prepare_sync()();
+  for (const auto& [path, change] : overlay_.get_entries()) keep_original(path, change);
+  journal_.prepare_sync()();
   directory_attributes_.make_writable();
   restore_copy_times();
 
-  for (auto& [path, change] : view_.changes) {
+  for (auto& [path, change] : overlay_.get_entries()) {
     if (change.source == FileSource::program && change.kind == FileKind::directory) {
       directory_attributes_.install_directory(path);
-      if (view_.may_hold_later_store(path)) remove_later_members(path);
+      if (path_notes_.may_hold_later_store(path)) remove_later_members(path);
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
       if (change.kind == FileKind::fifo) continue;  // One end may be open, and the real one may be a copy.
@@ -635,17 +599,18 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       for (const OpenFile& file : open_files) {
         if (is_stale(file)) reopened_files.emplace_back(file.descriptor, path);
       }
-      unlink(std::exchange(change.location, path).c_str());
+      unlink(change.location.c_str());
+      overlay_.set_location(path, path);
     } else if (!change.first_path.empty() && (change.first_path != path || output_history_.has_link(path))) {
       install_version(path);
-    } else if (change.source == FileSource::output && view_.records.is_resume()) {
+    } else if (change.source == FileSource::output && records_.is_resume()) {
       restore_ended_output(path, change.version);
     }
   }
-  output_history_.install_hidden_files([this](const std::string& path, FileView::Change& change) {
+  output_history_.install_hidden_files([this](const std::string& path, OverlayEntry& change) {
     change.was_original ? install_removal(path, change) : install_copy(path, change);
   });
-  for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
+  for (auto entry = overlay_.get_entries().rbegin(); entry != overlay_.get_entries().rend(); ++entry) {
     const auto& [path, change] = *entry;
     if (change.source == FileSource::program && change.kind == FileKind::absent) install_removal(path, change);
   }
@@ -656,38 +621,37 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
 }
 
 void ViewEditor::install_remaining_copies() {
-  for (auto& [path, change] : view_.changes) {
-    if (view_.role.is_writer() && !change.location.empty() && change.location != path) install_copy(path, change);
+  for (auto& [path, change] : overlay_.get_entries()) {
+    if (role_.is_writer() && !change.location.empty() && change.location != path) install_copy(path, change);
   }
 }
 
 void ViewEditor::record_final_contents() {
-  if (!view_.role.is_writer()) return;
-  if (view_.journal.is_created()) view_.journal.read_new_entries({});
-  if (!view_.journal.get_versions().empty()) real_files_.check_epoch();  // See back_up_abandoned_files().
-  for (const auto& [path, versions] : view_.journal.get_versions()) {
-    const auto change = view_.changes.find(path);
-    if (!is_kept_input(versions) || change == view_.changes.end() || change->second.location.empty()) continue;
+  if (!role_.is_writer()) return;
+  if (journal_.is_created()) journal_.read_new_entries({});
+  if (!journal_.get_versions().empty()) real_files_.check_epoch();  // See back_up_abandoned_files().
+  for (const auto& [path, versions] : journal_.get_versions()) {
+    const OverlayEntry* change = overlay_.find_entry(path);
+    if (!is_kept_input(versions) || change == nullptr || change->location.empty()) continue;
     sync_regular_file(path);  // After a power loss, the note alone would make the file look edited.
-    if (const auto hash = hash_real_file(view_.journal, path))
-      view_.journal.write_note(get_final_note_name(view_, view_.role.epoch, path), *hash);
+    if (const auto hash = hash_real_file(journal_, path))
+      journal_.write_note(get_final_note_name(view_, role_.epoch, path), *hash);
   }
 }
 
 void ViewEditor::verify_final_contents() {
-  for (const auto& [path, usage] : view_.usages) {
-    if (!view_.journal.read_note(view_.get_note_name("task", path))) continue;
+  for (const auto& [path, usage] : usages_.get_entries()) {
+    if (!journal_.read_note(view_.get_note_name("task", path))) continue;
     throw Error(fmt::format("cannot regenerate {}, because tasks have written to it; declare an output file instead",
                             view_.format_path(path)));
   }
-  view_.journal.read_new_entries({});
-  for (const auto& [path, versions] : view_.journal.get_versions()) {
-    if (!is_kept_input(versions) || (!view_.usages.contains(path) && view_.journal.belongs_to_original_case(path)))
-      continue;
-    const auto hash = view_.journal.read_note(get_final_note_name(view_, view_.journal.get_writer_epoch(), path));
-    if (!hash || hash_real_file(view_.journal, path).value_or(*hash) == hash) continue;
+  journal_.read_new_entries({});
+  for (const auto& [path, versions] : journal_.get_versions()) {
+    if (!is_kept_input(versions) || (!usages_.contains(path) && journal_.belongs_to_original_case(path))) continue;
+    const auto hash = journal_.read_note(get_final_note_name(view_, journal_.get_writer_epoch(), path));
+    if (!hash || hash_real_file(journal_, path).value_or(*hash) == hash) continue;
     // A job script may stage the input again at each start.
-    if (const std::string original = view_.journal.get_content_path(versions.at(0));
+    if (const std::string original = journal_.get_content_path(versions.at(0));
         read_attributes(path).size == versions.at(0).size && is_prefix_of(path, original))
       continue;
     throw Error(

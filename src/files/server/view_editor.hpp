@@ -52,8 +52,6 @@ class ViewEditor {
 
   /// A launch replaces `file` by an output, which the tasks from `end_position` on see.
   void keep_before_output(const FileState& file, std::uint64_t end_position);
-  /// A task creates `path`, so it no longer counts as absent for the unfinished ones.
-  void forget_absence(const std::string& path);
   /// The unfinished tasks before the result see other files than the program, which is at `position`.
   [[nodiscard]] std::uint64_t get_last_task_change(std::uint64_t position) const;
   /// The tasks before `position` have finished.
@@ -61,11 +59,9 @@ class ViewEditor {
 
   [[nodiscard]] bool has_created_symlink() const { return has_created_symlink_; }
   /// Only changes the view.
-  void set_change(const std::string& path, FileView::Change change);
-  /// The highest FileView::Change::end_position.
+  void set_change(const std::string& path, OverlayEntry change);
+  /// The highest OverlayEntry::end_position.
   [[nodiscard]] std::uint64_t get_end_position() const { return end_position_; }
-  /// The program jumps over launches, whose outputs may replace files that it has removed.
-  void skip_to_position(std::uint64_t position);
 
   /// For a rank 0 whose journal has not had the writer of its checkpoint. Adds the paths that the program has seen
   /// absent before their outputs, so that a later process does not take the restored files for originals. It also adds
@@ -92,23 +88,20 @@ class ViewEditor {
   /// Precedes each change of the entry `file`.
   void retire_entry(const FileState& file, const Access& access, Retirement retirement = Retirement::removed,
                     bool is_temporary = false);
-  /// Whether `path` needs a TaskState that ends at `end_position`.
-  [[nodiscard]] bool needs_task_state(const std::string& path, std::uint64_t end_position) const;
-  void add_task_state(FileView::TaskState state);
   void keep_for_tasks(const FileState& file, std::uint64_t end_position, bool is_modified);
   /// Whether the real `directory` has the entries of the view and no others, at any depth.
   bool matches_real_tree(const FileState& directory);
   /// Moves a file, or a directory entry by entry.
   void move_tree(const FileState& source, const FileState& destination, const Access& access);
   /// Whether a change of the view is accompanied by that of the real entry.
-  [[nodiscard]] bool changes_real_entries() const { return view_.role.is_writer() && !is_moving_directory_; }
+  [[nodiscard]] bool changes_real_entries() const { return role_.is_writer() && !is_moving_directory_; }
   void mark_removed(const FileState& file);
   /// Returns the output `source` with the location `path`, if that is one of its names and the real file has its
   /// content. The journal's file may be a copy, so a link to that would be a separate inode.
   FileState locate_real_inode(FileState source, const std::string& path);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path, bool should_copy = false);
-  void keep_original(const std::string& path, const FileView::Change& change);
+  void keep_original(const std::string& path, const OverlayEntry& change);
   /// Gives a renamed or linked original or output its path `path`.
   void install_version(const std::string& path);
   /// Whether the journal has all of the output `file`.
@@ -119,20 +112,26 @@ class ViewEditor {
   void restore_ended_output(const std::string& path, std::uint64_t version);
   /// Removes the real entries below the program's `directory` that the view lacks.
   void remove_later_members(const std::string& directory);
-  void install_removal(const std::string& path, const FileView::Change& change);
+  void install_removal(const std::string& path, const OverlayEntry& change);
   /// A copy that equals an earlier writer's file gets the time of that, so that it stays older than the outputs that
   /// followed it. The copies that the program has written before it stay older too.
   void restore_copy_times();
-  void install_copy(const std::string& path, FileView::Change& change);
+  void install_copy(const std::string& path, const OverlayEntry& change);
 
   FileView& view_;
+  const ViewRole& role_ = view_.get_role();
+  VersionJournal& journal_ = view_.get_journal();
+  InputRecords& records_ = view_.get_records();
+  Overlay& overlay_ = view_.get_overlay();
+  PathUsages& usages_ = view_.get_usages();
+  TaskStates& task_states_ = view_.get_task_states();
+  PathNotes& path_notes_ = view_.get_path_notes();
   Counters& counters_;
-  PrivateFiles private_files_{view_.options.private_directory};
+  PrivateFiles private_files_{view_.get_options().private_directory};
   TaskReads task_reads_{view_, counters_};
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};
-  std::deque<std::string> task_state_paths_;              ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
   std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
   /// The first installed path of each first path and version, during an installation.

@@ -1,0 +1,65 @@
+#include "files/server/path_notes.hpp"
+
+#include "files/server/file_view.hpp"
+
+namespace reprise::files {
+namespace {
+
+constexpr const char* absence_note_kind = "absent";
+constexpr const char* store_note_kind = "store";
+constexpr const char* task_read_note_kind = "read";
+constexpr const char* task_directory_note_kind = "task-directory";
+
+}  // namespace
+
+void PathNotes::write_note(std::string_view kind, const std::string& path, std::uint64_t value) {
+  view_.get_journal().write_note(view_.get_note_name(kind, path), value);
+}
+
+std::optional<std::uint64_t> PathNotes::read_note(std::string_view kind, const std::string& path) {
+  return view_.get_journal().read_note(view_.get_note_name(kind, path));
+}
+
+void PathNotes::record_absence(const FileState& file) {
+  if (view_.get_role().is_executing && file.source == FileSource::original && !file.exists() &&
+      file.first_path == file.path)
+    write_note(absence_note_kind, file.path, view_.get_skipped_position());
+}
+
+void PathNotes::record_absent_directories(const std::string& path, std::uint64_t position) {
+  const PathUsages& usages = view_.get_usages();
+  for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
+    const PathUsage& usage = usages.get_usage(directory);
+    if ((usage.is_observed() || usages.is_listed(get_parent_path(directory))) &&
+        usage.original_attributes == FileAttributes{} && absent_directories_.insert(directory).second) {
+      if (view_.get_overlay().has_source(directory, FileSource::task))
+        write_note(task_directory_note_kind, directory, 1);
+      write_note(absence_note_kind, directory, position);
+    }
+  }
+}
+
+bool PathNotes::was_absent(const std::string& path) {
+  return read_note(absence_note_kind, path) >= view_.get_skipped_position();
+}
+
+bool PathNotes::is_task_directory(const std::string& path) {
+  return read_note(task_directory_note_kind, path).has_value();
+}
+
+void PathNotes::record_store(const std::string& path) { write_note(store_note_kind, path, view_.get_role().epoch); }
+
+bool PathNotes::may_hold_later_store(const std::string& path) {
+  const std::uint64_t epoch = view_.get_role().epoch;
+  return epoch > 1 && view_.get_skipped_position() == 0 && read_note(store_note_kind, path).value_or(epoch) < epoch;
+}
+
+void PathNotes::record_task_inputs(const std::string& directory) {
+  write_note(task_read_note_kind, directory + "/.", 1);
+}
+
+bool PathNotes::has_task_inputs(const std::string& directory) {
+  return read_note(task_read_note_kind, directory + "/.").has_value();
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "files/server/file_state.hpp"
+
+namespace reprise::files {
+
+class FileView;
+
+/// What the processes that share a journal tell each other about paths. Unlike an entry, a note may come from any node.
+class PathNotes {
+ public:
+  explicit PathNotes(FileView& view) : view_(view) {}
+
+  /// `file` is absent until an output takes its path. Tells the repeats of this node's tasks, which have seen that.
+  void record_absence(const FileState& file);
+  /// This node may create the real directories above `path` before the others get to `position`.
+  void record_absent_directories(const std::string& path, std::uint64_t position);
+  /// Whether one of these two notes applies to this view.
+  bool was_absent(const std::string& path);
+  /// Whether such a directory is the undeclared one of a task.
+  bool is_task_directory(const std::string& path);
+
+  /// For the writer. A saved store is about to get `path`, where the program has or may have had a directory.
+  void record_store(const std::string& path);
+  /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
+  bool may_hold_later_store(const std::string& path);
+
+  /// A task opens an original in `directory`.
+  void record_task_inputs(const std::string& directory);
+  bool has_task_inputs(const std::string& directory);
+
+ private:
+  void write_note(std::string_view kind, const std::string& path, std::uint64_t value);
+  std::optional<std::uint64_t> read_note(std::string_view kind, const std::string& path);
+
+  FileView& view_;
+  std::set<std::string> absent_directories_;
+};
+
+}  // namespace reprise::files
