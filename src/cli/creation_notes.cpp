@@ -35,19 +35,23 @@ void CreationNotes::note_directories(const Path& path) {
 
 void CreationNotes::note_output(const Path& path, const Path& staging_path, std::uint64_t position) {
   const std::scoped_lock lock(mutex_);
-  if (has_journal_) files::note_local_creation(view_, path, staging_path, position);
+  if (has_journal_) files::prepare_local_publication(view_, path, staging_path, position);
 }
 
 void CreationNotes::set_output_time(const Path& path, const storage::OutputRecord& record) {
   if (record.modification_time == 0 || record.is_directory() || !has_output(path)) return;
   const std::scoped_lock lock(mutex_);
-  files::note_local_creation(view_, path, path, record.position, static_cast<std::int64_t>(record.modification_time));
+  view_.get_histories().add_publication(path, path,
+                                        {.kind = files::PublicationKind::local,
+                                         .position = record.position,
+                                         .modification_time = static_cast<std::int64_t>(record.modification_time)});
   output::set_recorded_time(record, path);
 }
 
 bool CreationNotes::has_output(const Path& path) {
   const std::scoped_lock lock(mutex_);
-  return has_journal_ && files::is_in_local_directory(view_, path) && files::find_creation_position(view_, path);
+  return has_journal_ && view_.get_histories().is_in_local_directory(path) &&
+         view_.get_histories().find_local_creation(path);
 }
 
 }  // namespace reprise::cli

@@ -19,7 +19,7 @@ class CreationNotes {
 
   /// Call this before the parents of `path` are created.
   void note_directories(const Path& path);
-  /// See files::note_local_creation().
+  /// See files::prepare_local_publication().
   void note_output(const Path& path, const Path& staging_path, std::uint64_t position);
   /// Gives `path` the modification time of `record` if it still has the one with which a node has published it.
   void set_output_time(const Path& path, const storage::OutputRecord& record);

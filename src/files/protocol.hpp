@@ -55,6 +55,8 @@ enum class Scope : std::uint8_t {
 struct PositionRange {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
+
+  bool operator==(const PositionRange&) const = default;
 };
 
 struct Caller {
@@ -171,8 +173,8 @@ enum class Operation : std::uint8_t {
   get_requested_output,
   report_delivered_output,    ///< `flags` is 0 if no task has written the requested path.
   finish_output_service,      ///< Returns the result of find_final_outputs(), which the service then delivers.
-  report_local_output,        ///< From any node. `value` is the position, `size` the hash. See note_local_output().
-  prepare_local_publication,  ///< From any node. The second path is the staged file. See note_local_creation().
+  report_local_output,        ///< From any node. `value` is the position, `size` the hash. See PathHistories.
+  prepare_local_publication,  ///< From any node. The second path is the staged file. See PathHistories.
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
   find_output_time,           ///< From any node. See TaskOutputs::find_output_time().
   get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().

@@ -39,7 +39,7 @@ void report_stalled_task(const std::string& task);
 /// The same while the issuing thread waits for tasks.
 void report_stalled_launch(const std::string& task);
 
-/// For any thread. See note_local_output().
+/// For any thread. See PathHistories::confirm_local_output().
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
 // See the Operations with these names.
 void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);

@@ -158,7 +158,7 @@ bool CheckpointOutputs::is_from_other_machine(CheckpointKey checkpoint) try {
 
 bool CheckpointOutputs::is_original_of_takeover(const std::string& path) {
   return has_checkpoint_of_other_machine_ && is_within(path, options_.working_directory) &&
-         !published_outputs_.has_output(path) && !view_.get_created_outputs().has_output(path);
+         !view_.get_histories().is_published(path);
 }
 
 void CheckpointOutputs::add_missing_output(const std::string& path, std::uint64_t size, std::uint32_t mode) {
@@ -271,7 +271,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
 
 void CheckpointOutputs::prepare_publication(const std::string& path, const std::string& staging_path,
                                             const Publication& publication) try {
-  if (!journal_.is_created()) return;
+  if (!journal_.is_created() && !options_.are_outputs_local) return;
   const std::uint64_t position = publication.position;
   const bool was_lost = lost_paths_.erase(path) != 0;
   output_resolver_.remove_missing_output(path);
@@ -299,11 +299,11 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   // A branch from an earlier checkpoint needs the list of created outputs.
   if (first_checkpoint_position_ <= position && !journal_.read_note(usage_note_name))
     journal_.write_note(usage_note_name, 1);
-  view_.get_created_outputs().add_output(path, staging_path, position + 1);
-  published_outputs_.add_output(path, publication);
+  view_.get_histories().add_publication(path, staging_path, publication);
   if (options_.are_outputs_local) return;
-  publication_log_.add_output(path, staging_path, {position, role_.epoch},
-                              publication.is_delivered ? std::nullopt : std::optional(publication.hash));
+  publication_log_.add_output(
+      path, staging_path, {position, role_.epoch},
+      publication.kind == PublicationKind::delivered ? std::nullopt : std::optional(publication.hash));
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -417,7 +417,7 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(get_start(), path);
-    if (exists(entry)) published_outputs_.remove_output(path);  // The entry tells which version the path has.
+    if (exists(entry)) view_.get_histories().forget_content(path);  // The entry tells which version the path has.
     if (exists(entry / program_flag_name)) continue;
     if (exists(entry) ? exists(entry / ahead_flag_name) || exists(entry / overtaken_flag_name) ||
                             removed_paths.contains(path) || read_attributes(path).exists()
@@ -473,7 +473,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);
-      view_.get_created_outputs().add_output(path, location, role_.start_position);
+      view_.get_histories().add_publication(path, location, {PublicationKind::restored, role_.start_position - 1});
       Disk& disk = get_system_disk();
       if (!is_directory(location) || !is_directory(Path(path)) || !disk.exchange(location, path))
         real_files_.move_file(location, path);
@@ -506,7 +506,7 @@ void CheckpointOutputs::check_open(const std::string& path, int flags, const Acc
     // With `access`, the resolution waits for a restoration of the output.
     return needs_comparison && output != nullptr && output->version == file.version &&
            changed_members.begin() == changed_members.end() && view_.resolve_path(path, true, access).exists() &&
-           published_outputs_.has_other_content(output_path, usages_.use_path(output_path));
+           view_.get_histories().has_other_content(output_path, usages_.use_path(output_path).output);
   };
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
     if (!lost_paths_.contains(prefix) && !has_other_content(prefix)) continue;

@@ -6,7 +6,6 @@
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/publication_log.hpp"
-#include "files/server/published_outputs.hpp"
 
 namespace reprise::files {
 
@@ -92,7 +91,6 @@ class CheckpointOutputs {
   PathUsages& usages_ = view_.get_usages();
   OutputResolver& output_resolver_ = view_.get_output_resolver();
   RealFiles& real_files_;
-  PublishedOutputs published_outputs_{view_};
   PublicationLog publication_log_{journal_, options_.working_directory, [this] { return list_checkpoints(); }};
   std::uint64_t first_checkpoint_position_ = max_position;
   std::uint64_t begun_position_ = 0;

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
-
+#include "files/server/hash_queue.hpp"
 #include "files/server/version_journal.hpp"
 #include "platform/descriptor.hpp"
 
@@ -16,7 +12,7 @@ struct Fingerprint {
   std::uint64_t hash = 0;  ///< Of samples, if the file is large.
   std::int64_t modification_time = 0;
   std::uint64_t token = 0;       ///< Of the journal. Times are comparable only within one file system.
-  std::uint64_t whole_hash = 0;  ///< From a WholeFileHasher, or 0.
+  std::uint64_t whole_hash = 0;  ///< From start_whole_hash(), or 0.
 };
 
 /// The Fingerprint::hash of a larger file covers only samples.
@@ -38,14 +34,22 @@ class ContentHashes {
   /// Blocks for at most a few seconds while the background thread has a file that it may finish by then.
   void wait_for_hashing();
 
+  // A request waits for these hashes. Each throws if its file cannot be read.
+
+  /// Of the first `file.size` bytes of a large input of which each machine has its own copy. It is never 0, and the
+  /// journal keeps it for later epochs. Throws RetryRequest while too many files are waiting.
+  HashQueue::Hash start_whole_hash(const FileState& file);
+  /// See hash_output().
+  HashQueue::Hash start_output_hash(const std::string& path);
+
  private:
-  void hash_files(const std::stop_token& stop);
+  std::uint64_t record_hash(const std::string& location, const Fingerprint& fingerprint, const std::stop_token& stop);
 
   VersionJournal& journal_;
-  std::mutex mutex_;
-  std::condition_variable_any has_changed_;
-  std::deque<std::pair<std::string, Fingerprint>> files_;  ///< The first is being hashed.
-  std::jthread thread_;
+  HashQueue::Hash last_slow_hash_;   ///< Of a throttled file.
+  HashQueue::Hash last_quick_hash_;  ///< Of a file that neither is throttled nor has followed such a file.
+  HashQueue awaited_queue_{HashQueue::Priority::normal};
+  HashQueue background_queue_{HashQueue::Priority::low};
 };
 
 }  // namespace reprise::files

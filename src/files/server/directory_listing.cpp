@@ -118,7 +118,7 @@ std::map<std::string, FileKind> list_entries(FileView& view, const FileState& di
       kind = overlay.get_entries().at(path).kind;
     } else if (may_be_stale || (is_task && role.epoch > 1) || kind == FileKind::absent || kind == FileKind::directory ||
                (!role.is_executing && view.get_records().was_absent(path, access.caller.position)) ||
-               view.get_created_outputs().is_of_other_branch(path)) {
+               view.get_histories().is_of_other_branch(path)) {
       // Only the program can wait for an unpublished output.
       const auto declared_kind =
           access.caller.scope != Scope::program ? find_output_kind(view, path, access) : std::nullopt;

@@ -392,7 +392,7 @@ void FileServer::prepare_context_change(ContextPart part, const Access& access) 
   }
   if (part != ContextPart::directory || access.pid != view_.get_issuing_pid() || role_.has_single_worker) return;
   if (const auto path =
-          overlay_.find_path([](const OverlayEntry& entry) { return entry.source == FileSource::task; })) {
+          view_.get_overlay().find_path([](const OverlayEntry& entry) { return entry.source == FileSource::task; })) {
     throw Error(
         fmt::format("a task changes the working directory, which needs one worker on each node. A restart "
                     "would find {}, which a task has created, so remove that and pass --workers 1",
@@ -512,7 +512,7 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       records_.exclude_executable(request.paths[0]);
       return {};
     case Operation::finish_hashing:
-      records_.wait_for_hashing();
+      records_.get_hashes().wait_for_hashing();
       return {};
     default:
       throw_errno(ENOSYS);
@@ -708,9 +708,9 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                    checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
       outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
       outputs_.set_launch_time(request.paths[1], request.value);
-      if (options_.has_other_machines()) note_local_creation(view_, request.paths[0], request.paths[1], request.value);
-      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
-                                              {request.value, request.size, request.flags != 0});
+      checkpoint_outputs_.prepare_publication(
+          request.paths[0], request.paths[1],
+          {request.flags != 0 ? PublicationKind::delivered : PublicationKind::staged, request.value, request.size});
       return {};
     case Operation::keep_overtaken_output:
       checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
@@ -736,10 +736,12 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::get_requested_output:
       return {.text = output_resolver_.get_requests().get_requested_path()};
     case Operation::report_local_output:
-      if (options_.are_outputs_local) note_local_output(view_, request.paths[0], request.value, request.size);
+      if (options_.are_outputs_local)
+        view_.get_histories().confirm_local_output(request.paths[0], request.value, request.size);
       return {};
     case Operation::prepare_local_publication:
-      if (options_.are_outputs_local) note_local_creation(view_, request.paths[0], request.paths[1], request.value);
+      if (options_.are_outputs_local)
+        prepare_local_publication(view_, request.paths[0], request.paths[1], request.value);
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};

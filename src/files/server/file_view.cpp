@@ -298,7 +298,7 @@ bool FileView::is_created_later(const FileState& file) {
   // What seems to be a member of a store may be an output inside it.
   if (file.source != FileSource::original && overlay_.contains(file.path)) return false;
   return (file.source == FileSource::original && (path_notes_.was_absent(path) || is_later_directory(*this, path))) ||
-         created_outputs_.is_of_other_branch(path) || is_later_local_output(*this, path);
+         histories_.is_of_other_branch(path) || is_later_local_output(*this, path);
 }
 
 bool FileView::adopt_task_directory(FileState& file, const FileAttributes& attributes, const Access& access) {

@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "files/server/created_outputs.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/output_resolver.hpp"
 #include "files/server/overlay.hpp"
+#include "files/server/path_histories.hpp"
 #include "files/server/path_notes.hpp"
 #include "files/server/path_usages.hpp"
 #include "files/server/task_states.hpp"
@@ -45,7 +45,7 @@ class FileView {
   PathUsages& get_usages() { return usages_; }
   TaskStates& get_task_states() { return task_states_; }
   InputRecords& get_records() { return records_; }
-  CreatedOutputs& get_created_outputs() { return created_outputs_; }
+  PathHistories& get_histories() { return histories_; }
   PathNotes& get_path_notes() { return path_notes_; }
   OutputResolver& get_output_resolver() { return output_resolver_; }
 
@@ -122,7 +122,7 @@ class FileView {
   ViewRole role_;
   VersionJournal journal_;
   InputRecords records_;
-  CreatedOutputs created_outputs_{journal_, role_, options_.working_directory};
+  PathHistories histories_{*this};
   Overlay overlay_;
   PathUsages usages_;
   TaskStates task_states_{options_.private_directory};

@@ -97,7 +97,7 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
     if (has_other_machines_ && file.size > max_small_file_bytes && is_on_local_file_system(file.location))
-      pending_hashes_[file.first_path] = whole_file_hasher_.start_hashing(file);
+      pending_hashes_[file.first_path] = hashes_.start_whole_hash(file);
   } else if (file.size != record.fingerprint.size || file.modification_time != record.fingerprint.modification_time) {
     verify_content(file, record, false);
   } else if (record.read_position <= position && (record.is_declared || !is_declared)) {
@@ -370,7 +370,7 @@ void InputRecords::add_moved_records() {
 
 std::string InputRecords::take_new_records() {
   for (auto hash = pending_hashes_.begin(); hash != pending_hashes_.end(); hash = pending_hashes_.erase(hash)) {
-    if (hash->second.wait_for(std::chrono::seconds(0)) != std::future_status::ready) throw RetryRequest{};
+    if (!is_ready(hash->second)) throw RetryRequest{};
     own_records_.at(hash->first).fingerprint.whole_hash = hash->second.get();
   }
   Records records;

@@ -6,7 +6,6 @@
 
 #include "files/server/content_hashes.hpp"
 #include "files/server/repeated_inputs.hpp"
-#include "files/server/whole_file_hasher.hpp"
 
 namespace reprise::files {
 
@@ -123,7 +122,7 @@ class InputRecords {
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
   [[nodiscard]] const WriterRecords::Listing* find_listing(std::uint64_t key) const;
-  void wait_for_hashing() { hashes_.wait_for_hashing(); }
+  ContentHashes& get_hashes() { return hashes_; }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
   /// Of the first invocation in this history, in the nanoseconds of file times.
@@ -165,8 +164,7 @@ class InputRecords {
   InputLog log_;
   RepeatedInputs repeated_inputs_{log_, journal_, role_, working_directory_, has_other_machines_};
   ContentHashes hashes_{journal_};
-  WholeFileHasher whole_file_hasher_{journal_};
-  std::map<std::string, WholeFileHasher::Hash> pending_hashes_;  ///< Of `own_records_`.
+  std::map<std::string, HashQueue::Hash> pending_hashes_;  ///< Of `own_records_`.
   Records own_records_;
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
   WriterRecords writer_records_;

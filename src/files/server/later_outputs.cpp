@@ -1,9 +1,6 @@
 #include "files/server/later_outputs.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <sstream>
 
 #include "files/server/directory_listing.hpp"
 #include "files/server/output_history.hpp"
@@ -13,29 +10,6 @@ namespace reprise::files {
 namespace {
 
 constexpr const char* directory_note_kind = "created-directory";
-
-/// A symbolic link whose text has the position of the first task, and the modification times of the last two versions.
-/// The user's own file at `path` has another time.
-Path get_creation_link(FileView& view, const std::string& path) {
-  return view.get_journal().get_output_directory() / "local-creations" / view.get_note_name("path", path);
-}
-
-/// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
-/// it gets rank 0. No writer uses its journal, so the entry is of epoch 0.
-void keep_renamed_original(FileView& view, const std::string& path, const FileAttributes& original) {
-  const auto is_other_name = [&](const auto& entry) {
-    return entry.second.source == FileSource::original && entry.second.first_path == path;
-  };
-  if (view.get_role().has_rank_zero || original.kind != FileKind::regular ||
-      std::ranges::none_of(view.get_overlay().get_entries(), is_other_name))
-    return;
-  view.get_journal().read_new_entries(path);
-  if (view.get_journal().get_writer_epoch() != 0 || view.get_journal().get_versions().contains(path)) return;
-  KeptVersion version{original, path, 0, 0, 0, true};
-  version.content_name = view.get_journal().keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
-  view.get_journal().add_version(version);
-  view.get_journal().prepare_sync()();
-}
 
 [[noreturn]] void refuse_legacy_resume(const std::string& use) {
   throw Error(
@@ -47,39 +21,9 @@ void keep_renamed_original(FileView& view, const std::string& path, const FileAt
 
 }  // namespace
 
-std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path) {
-  std::error_code ignored;
-  std::istringstream text(read_symlink(get_creation_link(view, path), ignored));
-  std::uint64_t position = 0;
-  text >> position;
-  for (std::int64_t time = 0; text >> time;) {
-    if (matches_time(read_attributes(path).modification_time, time)) return position;
-  }
-  return std::nullopt;
-}
-
-void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
-                         std::uint64_t position, std::optional<std::int64_t> new_time) {
-  const FileAttributes staged = read_attributes(staging_path);
-  if (!staged.exists()) return;  // Another node of this machine has superseded it.
-  const FileAttributes replaced = read_attributes(path);
-  const std::optional<std::uint64_t> first_position = replaced.exists() ? find_creation_position(view, path) : position;
-  if (!first_position) keep_renamed_original(view, path, replaced);
-  if (!first_position || (!replaced.exists() && !view.get_options().are_outputs_local)) return;
-  view.get_journal().write_note(usage_note_name, 1);  // An extension of the run needs the link too.
-  const Path link = get_creation_link(view, path);
-  const Path new_link = link.parent_path() / fmt::format("new-{}", getpid());
-  std::error_code ignored;  // A full disk of the journal must not prevent a publication.
-  create_directories(link.parent_path(), ignored);
-  remove(new_link, ignored);
-  create_symlink(fmt::format("{} {} {}", std::min(*first_position, position),
-                             new_time.value_or(staged.modification_time), replaced.modification_time),
-                 new_link, ignored);
-  rename(new_link, link, ignored);
-}
-
 bool is_later_local_output(FileView& view, const std::string& path) {
-  return view.get_options().has_other_machines() && find_creation_position(view, path) >= view.get_skipped_position();
+  return view.get_options().has_other_machines() &&
+         view.get_histories().find_local_creation(path) >= view.get_skipped_position();
 }
 
 void note_output_directories(FileView& view, std::string directory) {

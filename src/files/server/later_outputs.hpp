@@ -7,14 +7,7 @@
 
 namespace reprise::files {
 
-/// Under `--output-location local`, `staging_path` is about to get `path` on this machine. `position` is that of its
-/// task, or max_position for the part of a store. Under another location, this only updates an existing note.
-/// With `new_time`, the caller gives `staging_path` that modification time next.
-void note_local_creation(FileView& view, const std::string& path, const std::string& staging_path,
-                         std::uint64_t position, std::optional<std::int64_t> new_time = {});
-/// The position in the first such note of the real file `path`, if it has one.
-std::optional<std::uint64_t> find_creation_position(FileView& view, const std::string& path);
-/// Whether the real file `path` is known from such a note, and has replaced no original or output before the jump.
+/// Whether the real file `path` was created under `--output-location local`, and not before the jump.
 bool is_later_local_output(FileView& view, const std::string& path);
 /// A node is about to create `directory` and its missing parents.
 void note_output_directories(FileView& view, std::string directory);

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
-
 #include "files/output_change.hpp"
 #include "files/server/copied_files.hpp"
 #include "files/server/system_files.hpp"
@@ -11,63 +9,33 @@
 namespace reprise::files {
 namespace {
 
-constexpr std::size_t max_publication_count = 16;
 constexpr const char* first_final_note_name = "first-final-output";
 constexpr const char* all_final_note_name = "all-final-outputs";
 
-struct LocalPublication {
-  std::uint64_t position = 0;
-  std::uint64_t epoch = 0;
-  std::uint64_t hash = 0;
-};
-
-/// A symbolic link whose text has the last LocalPublication of each epoch, beginning with that of the real file.
-Path get_link(FileView& view, const std::string& path) {
-  return view.get_journal().get_output_directory() / view.get_note_name("local", get_parent_path(path) + "/.") /
-         view.get_note_name("path", path);
-}
-
-std::vector<LocalPublication> read_publications(const Path& link) {
-  std::error_code ignored;
-  std::istringstream text(read_symlink(link, ignored));
-  std::vector<LocalPublication> publications;
-  for (LocalPublication entry; text >> entry.position >> entry.epoch >> entry.hash;) publications.push_back(entry);
-  return publications;
+/// A local output replaces `original`, which only the writer has really renamed or linked. This machine needs it if
+/// it gets rank 0. No writer uses its journal, so the entry is of epoch 0.
+void keep_renamed_original(FileView& view, const std::string& path, const FileAttributes& original) {
+  const auto is_other_name = [&](const auto& entry) {
+    return entry.second.source == FileSource::original && entry.second.first_path == path;
+  };
+  if (view.get_role().has_rank_zero || original.kind != FileKind::regular ||
+      std::ranges::none_of(view.get_overlay().get_entries(), is_other_name))
+    return;
+  view.get_journal().read_new_entries(path);
+  if (view.get_journal().get_writer_epoch() != 0 || view.get_journal().get_versions().contains(path)) return;
+  KeptVersion version{original, path, 0, 0, 0, true};
+  version.content_name = view.get_journal().keep_content(path, view.format_path(path), KeepingMethod::link_or_copy);
+  view.get_journal().add_version(version);
+  view.get_journal().prepare_sync()();
 }
 
 }  // namespace
 
-// Without the note, a task that reads the output stops the run.
-void note_local_output(FileView& view, const std::string& path, std::uint64_t position, std::uint64_t hash) {
-  const Path link = get_link(view, path);
-  std::error_code ignored;
-  create_directories(link.parent_path(), ignored);
-  if (position == max_position) return;
-  std::vector<LocalPublication> publications = read_publications(link);
-  std::erase_if(publications, [&](const LocalPublication& entry) { return entry.epoch == view.get_role().epoch; });
-  publications.insert(publications.begin(), {position, view.get_role().epoch, hash});
-  publications.resize(std::min(publications.size(), max_publication_count));
-  std::string text;
-  for (const LocalPublication& entry : publications)
-    text += fmt::format("{} {} {} ", entry.position, entry.epoch, entry.hash);
-  remove(link, ignored);
-  create_symlink(text, link, ignored);
-}
-
-bool is_in_local_directory(FileView& view, const std::string& path) {
-  return exists(get_link(view, path).parent_path());
-}
-
-bool has_local_version(FileView& view, const FileState& file, std::uint64_t position) {
-  const std::vector<LocalPublication> publications = read_publications(get_link(view, file.first_path));
-  view.get_journal().write_note(usage_note_name, 1);  // An extension of the run needs the links too.
-  // Version 0.4.0 wrote no notes, so only the file itself shows that it has published the output here.
-  if (publications.empty()) return view.get_records().precedes_upgrade(file.version - 1);
-  // The points of an index launch have successive positions. A failed epoch or another branch may have published since.
-  return std::ranges::any_of(publications, [&](const LocalPublication& entry) {
-    return entry.position + 1 >= file.version && entry.position < position && entry.hash == publications.front().hash &&
-           !view.get_records().is_of_other_branch(entry.position, entry.epoch);
-  });
+void prepare_local_publication(FileView& view, const std::string& path, const std::string& staging_path,
+                               std::uint64_t position) {
+  if (!read_attributes(staging_path).exists()) return;  // Another node of this machine has superseded it.
+  if (!view.get_histories().find_local_creation(path)) keep_renamed_original(view, path, read_attributes(path));
+  view.get_histories().add_publication(path, staging_path, {PublicationKind::local, position});
 }
 
 void require_final_output(FileView& view, const FileState& file) {
@@ -75,8 +43,10 @@ void require_final_output(FileView& view, const FileState& file) {
   const std::string& path = file.first_path;
   const FileKind kind = read_attributes(path).kind;
   // Only the outputs of this epoch are sure to have left a note in a directory that the machines do not share.
-  const bool is_shared = file.version > view.get_role().start_position && !is_in_local_directory(view, path);
-  if (is_shared ? kind != FileKind::absent : kind == FileKind::regular && has_local_version(view, file, max_position))
+  const bool is_shared =
+      file.version > view.get_role().start_position && !view.get_histories().is_in_local_directory(path);
+  if (is_shared ? kind != FileKind::absent
+                : kind == FileKind::regular && view.get_histories().has_local_version(file, max_position))
     return;
   const std::optional<std::string> delivered_path = find_final_outputs(view);
   delivered_path ? view.get_journal().write_note(all_final_note_name, 1)

@@ -1,18 +1,14 @@
 // Under `--output-location local`, a machine may have any version of an output, or the file of a previous job. Its
-// journal notes which task has written each path there.
+// PathHistories tell which task has written each path there.
 #pragma once
 
 #include "files/server/file_view.hpp"
 
 namespace reprise::files {
 
-/// This machine has published the output of the task at `position` at `path`. With max_position, another machine has
-/// published one in that directory, which the two do not share. `hash` identifies the content.
-void note_local_output(FileView& view, const std::string& path, std::uint64_t position, std::uint64_t hash);
-/// Whether the directory of `path` has been in such a note.
-bool is_in_local_directory(FileView& view, const std::string& path);
-/// Whether the real file of the output `file` is the one that the task at `position` must see.
-bool has_local_version(FileView& view, const FileState& file, std::uint64_t position);
+/// `staging_path` is about to get `path` on this machine. See Publication for `position`.
+void prepare_local_publication(FileView& view, const std::string& path, const std::string& staging_path,
+                               std::uint64_t position);
 /// The writer uses the output `file` after its runtime has ended. Unless this machine has that version, this notes it
 /// for find_final_outputs() and throws RestartError.
 void require_final_output(FileView& view, const FileState& file);

@@ -83,11 +83,11 @@ void OutputResolver::require_local_output(const FileState& file, const Access& a
   if (options_.are_outputs_local) {
     const bool is_declared = overlay_.contains(file.path);
     const bool may_differ = (is_left_over && view_.get_file_system_key(file.first_path) == 0) ||
-                            (is_declared && is_in_local_directory(view_, file.first_path)) ||
+                            (is_declared && view_.get_histories().is_in_local_directory(file.first_path)) ||
                             usages_.has_predicated_output(file.first_path, file.version);
     // Rank 0 has fetched its version. The directory of a store may hold just the outputs inside it.
     is_left_over = !role_.has_rank_zero && file.kind == FileKind::regular && may_differ &&
-                   !has_local_version(view_, file, access.caller.position);
+                   !view_.get_histories().has_local_version(file, access.caller.position);
   }
   // A store has no other members than those of a visible directory.
   const bool is_missing =

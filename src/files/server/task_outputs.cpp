@@ -42,7 +42,7 @@ void keep_real_tree(FileView& view, const std::string& path, std::uint64_t posit
 
 /// Whether an earlier writer's program may have left a file at `path` whose mode an output must not inherit.
 bool has_later_program_mode(FileView& view, const std::string& path) {
-  return view.get_created_outputs().has_program_file(path) &&
+  return view.get_histories().has_program_file(path) &&
          read_attributes(path).mode != get_system_disk().get_default_mode();
 }
 
@@ -368,7 +368,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     // The view has only the path of an output that is not published yet.
     if (should_keep_versions && !output.is_store && journal_.get_recent_epochs().size() > 1 && !file.is_directory() &&
         (file.is_kept || (file.source != FileSource::output &&
-                          (output.is_predicated || !view_.get_created_outputs().is_of_other_branch(file.path) ||
+                          (output.is_predicated || !view_.get_histories().is_of_other_branch(file.path) ||
                            has_later_program_mode(view_, file.path))))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
     }

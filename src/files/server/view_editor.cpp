@@ -133,7 +133,7 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
     ++counters_.write_access_count;
   }
   if (role_.is_writer() && !is_declaration && change.kind != FileKind::absent)
-    view_.get_created_outputs().add_program_file(path);
+    view_.get_histories().add_program_file(path);
   if (!is_declaration) view_.get_output_resolver().remove_missing_output(path);
   records_.get_log().add_change(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
