@@ -119,16 +119,13 @@ enum class Operation : std::uint8_t {
   check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
-  /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset
-  /// from which further changes before the next launch need no request.
+  /// Precedes a change of the attributes of `directories[0]`, or of its content if `flags` is 1.
   prepare_write,
   // See TaskReads.
-  report_mapping,  ///< The process maps `directories[0]` for writing, at the address `value`.
-  /// The process maps `directories[0]` for reading, up to the offset `size`, at the address `value`.
-  report_read_mapping,
+  report_mapping,       ///< The process maps `directories[0]` for writing, at the address `value`.
+  report_read_mapping,  ///< The same for reading.
   /// mprotect() has added PROT_WRITE to `size` bytes at the address `value`, or has failed with the errno `flags`.
   report_protection,
-  report_extended_mapping,  ///< Precedes an mremap() that extends the mapping at the address `value`.
   report_unmapping,
   get_descriptor_status,  ///< Returns the `max_link_count` and the `visible_time` of `directories[0]`.
   /// The process has opened the FIFO `directories[0]`. A direct reply to Operation::open asks for this with a value.
@@ -279,7 +276,6 @@ struct Counters {
   /// A process sets this after `unserved_path`, instead of starting that program in a container.
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;
-  std::atomic<bool> has_child_mappings;  ///< Then the issuing thread makes a request after the end of a child.
   std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
   std::atomic<bool> has_staged_modes;    ///< See Operation::take_staged_mode.

@@ -34,7 +34,7 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 
 template <class Function, class... Arguments>
 int change_open_file(Function function, int descriptor, Arguments... arguments) {
-  prepare_write(descriptor, 0, 0);
+  prepare_attribute_change(descriptor);
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 

@@ -67,10 +67,10 @@ auto call_writing(int descriptor, int read_only_error, const Call& call) {
   return result == -1 && errno == read_only_error && make_writable(descriptor) ? call() : result;
 }
 
-/// The same for a `call` that may change `size` bytes at `offset`.
+/// The same for a `call` that may change the content.
 template <class Call>
-auto change_range(int descriptor, off_t offset, std::uint64_t size, int read_only_error, const Call& call) {
-  prepare_write(descriptor, offset, size);
+auto change_content(int descriptor, int read_only_error, const Call& call) {
+  prepare_write(descriptor);
   const auto result = call_writing(descriptor, read_only_error, call);
   if (result == -1) report_failed_write(descriptor, errno);
   return result;
@@ -78,18 +78,18 @@ auto change_range(int descriptor, off_t offset, std::uint64_t size, int read_onl
 
 /// The same for a `call` that takes the bytes from `source`.
 template <class Call>
-auto transfer_range(int source, int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+auto transfer_bytes(int source, int descriptor, const Call& call) {
   report_first_read(source);
-  const auto result = change_range(descriptor, offset, size, EBADF, call);
+  const auto result = change_content(descriptor, EBADF, call);
   check_task_read(source);
   return result;
 }
 
 /// The same for a `call` that writes all `size` bytes to a regular file, unless its disk is full.
 template <class Call>
-ssize_t write_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+ssize_t write_bytes(int descriptor, std::uint64_t size, const Call& call) {
   constexpr std::uint64_t max_transfer_bytes = 0x7fff0000;  // Linux limits each call.
-  const ssize_t result = change_range(descriptor, offset, size, EBADF, call);
+  const ssize_t result = change_content(descriptor, EBADF, call);
   if (result >= 0 && std::cmp_less(result, std::min(size, max_transfer_bytes))) report_short_write(descriptor);
   return result;
 }
@@ -109,7 +109,7 @@ void prepare_request(const aiocb& request, int operation) {
   if (operation != LIO_WRITE) return;
   report_task_write(request.aio_fildes);
   make_writable(request.aio_fildes);
-  prepare_write(request.aio_fildes, request.aio_offset, request.aio_nbytes);
+  prepare_write(request.aio_fildes);
 }
 
 /// Returns the result of `call`, which duplicates `descriptor` as `new_descriptor`, or as any if that is -1.
@@ -223,27 +223,27 @@ off_t lseek(int descriptor, off_t offset, int origin) noexcept {
 REPRISE_ALIAS(lseek64, lseek);
 
 ssize_t write(int descriptor, const void* buffer, size_t size) {
-  return write_range(descriptor, current_offset, size, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });
+  return write_bytes(descriptor, size, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });
 }
 
 ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
-  return write_range(descriptor, offset, size, [&] { return REPRISE_NEXT(pwrite)(descriptor, buffer, size, offset); });
+  return write_bytes(descriptor, size, [&] { return REPRISE_NEXT(pwrite)(descriptor, buffer, size, offset); });
 }
 REPRISE_ALIAS(pwrite64, pwrite);
 
 ssize_t writev(int descriptor, const iovec* parts, int part_count) {
-  return write_range(descriptor, current_offset, sum_sizes(parts, part_count),
+  return write_bytes(descriptor, sum_sizes(parts, part_count),
                      [&] { return REPRISE_NEXT(writev)(descriptor, parts, part_count); });
 }
 
 ssize_t pwritev(int descriptor, const iovec* parts, int part_count, off_t offset) {
-  return write_range(descriptor, offset, sum_sizes(parts, part_count),
+  return write_bytes(descriptor, sum_sizes(parts, part_count),
                      [&] { return REPRISE_NEXT(pwritev)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(pwritev64, pwritev);
 
 ssize_t pwritev2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
-  return write_range(descriptor, offset, sum_sizes(parts, part_count),
+  return write_bytes(descriptor, sum_sizes(parts, part_count),
                      [&] { return REPRISE_NEXT(pwritev2)(descriptor, parts, part_count, offset, flags); });
 }
 REPRISE_ALIAS(pwritev64v2, pwritev2);
@@ -271,9 +271,9 @@ REPRISE_ALIAS(lio_listio64, lio_listio);
 ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                unsigned flags) {
   share_with_task(source);  // A pipe or a socket gets references to the pages, which show later writes.
-  return transfer_range(
-      source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size,
-      [&] { return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags); });
+  return transfer_bytes(source, destination, [&] {
+    return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags);
+  });
 }
 
 int ioctl(int descriptor, unsigned long request, ...) noexcept {
@@ -286,7 +286,7 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   if (request != FICLONE && request != FICLONERANGE) return call();
   const auto source = static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
                                                           : static_cast<file_clone_range*>(argument)->src_fd);
-  return transfer_range(source, descriptor, 0, unknown_size, call);
+  return transfer_bytes(source, descriptor, call);
 }
 
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
@@ -313,35 +313,30 @@ ssize_t recvmsg(int socket, msghdr* message, int flags) {
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
   share_with_task(source);
-  return transfer_range(source, destination, current_offset, size,
-                        [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
+  return transfer_bytes(source, destination, [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }
 REPRISE_ALIAS(sendfile64, sendfile);
 
 ssize_t copy_file_range(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                         unsigned flags) {
-  return transfer_range(
-      source, destination, destination_offset != nullptr ? *destination_offset : current_offset, size, [&] {
-        return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
-      });
+  return transfer_bytes(source, destination, [&] {
+    return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
+  });
 }
 
 int ftruncate(int descriptor, off_t length) noexcept {
-  return change_range(descriptor, length, unknown_size, EINVAL,
-                      [&] { return REPRISE_NEXT(ftruncate)(descriptor, length); });
+  return change_content(descriptor, EINVAL, [&] { return REPRISE_NEXT(ftruncate)(descriptor, length); });
 }
 REPRISE_ALIAS(ftruncate64, ftruncate);
 
 int fallocate(int descriptor, int mode, off_t offset, off_t length) {
-  const std::uint64_t changed_size = (mode & ~FALLOC_FL_KEEP_SIZE) != 0 ? unknown_size : 0;
-  return change_range(descriptor, offset, changed_size, EBADF,
-                      [&] { return REPRISE_NEXT(fallocate)(descriptor, mode, offset, length); });
+  return change_content(descriptor, EBADF, [&] { return REPRISE_NEXT(fallocate)(descriptor, mode, offset, length); });
 }
 REPRISE_ALIAS(fallocate64, fallocate);
 
 int posix_fallocate(int descriptor, off_t offset, off_t length) {
   make_writable(descriptor);
-  prepare_write(descriptor, offset, 0);
+  prepare_write(descriptor);
   const int error = REPRISE_NEXT(posix_fallocate)(descriptor, offset, length);
   report_failed_write(descriptor, error);
   return error;
@@ -404,9 +399,9 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   const bool is_shared = (flags & MAP_SHARED) != 0;
   if (is_shared && (protection & PROT_WRITE) != 0) {
     report_mapping(descriptor, result);
-    prepare_write(descriptor, offset, length);
+    prepare_write(descriptor);
   } else {
-    report_read_mapping(descriptor, result, offset + length, is_shared);
+    report_read_mapping(descriptor, result, is_shared);
   }
   return result;
 }

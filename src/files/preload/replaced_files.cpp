@@ -126,8 +126,7 @@ void follow_replacements() {
 }
 
 void follow_replacements_of_child() {
-  if (get_counters().has_unserved_program || (get_counters().has_child_mappings && describe_caller().can_wait))
-    const ServerCall reply(Operation::report_position, {});
+  if (get_counters().has_unserved_program) const ServerCall reply(Operation::report_position, {});
   if (following_pid != getpid()) followed_count = 0;
   follow_replacements();
 }

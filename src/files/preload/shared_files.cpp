@@ -2,9 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <bit>
-#include <cstdarg>
-
 #include "files/preload/descriptor_kinds.hpp"
 
 namespace reprise::files {
@@ -47,21 +44,14 @@ void report_mapping(int descriptor, void* address) {
   const ServerCall reply(Operation::report_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
 }
 
-void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset, bool is_shared) {
+void report_read_mapping(int descriptor, void* address, bool is_shared) {
   const DescriptorKind kind = get_descriptor_kind(descriptor);
   if (!kind.is_known || !is_intercepting()) return;
   if (is_shared && !kind.is_from_task &&
       (kind.is_deferred || (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR))
     may_mappings_become_writable = true;
   if (!is_in_task() && (getpid() != initial_pid || !replace_address(nullptr, address, mapped_addresses.size()))) return;
-  ReceivedReply reply;
-  call_server({Operation::report_read_mapping,
-               describe_caller(),
-               {descriptor},
-               0,
-               reinterpret_cast<std::uintptr_t>(address),
-               end_offset},
-              "", "", reply);
+  const ServerCall reply(Operation::report_read_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
 }
 
 void mark_library_file(int descriptor, int flags, const void* caller_address) {
@@ -84,16 +74,6 @@ int munmap(void* address, size_t length) noexcept {
   if (address != nullptr && replace_address(address, nullptr, used_entry_count))
     const ServerCall reply(Operation::report_unmapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
   return REPRISE_NEXT(munmap)(address, length);
-}
-
-void* mremap(void* address, size_t length, size_t new_length, int flags, ...) noexcept {
-  va_list arguments;
-  va_start(arguments, flags);
-  void* new_address = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(arguments, void*) : nullptr;
-  va_end(arguments);
-  if (address != nullptr && new_length > length && replace_address(address, address, used_entry_count))
-    const ServerCall reply(Operation::report_extended_mapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
-  return std::bit_cast<void*>(syscall(SYS_mremap, address, length, new_length, flags, new_address));
 }
 
 int mprotect(void* address, size_t length, int protection) noexcept {

@@ -1,14 +1,12 @@
 // Tells the server when the program starts and stops to change a file in its memory. All functions preserve errno.
 #pragma once
 
-#include <cstdint>
-
 namespace reprise::files {
 
 /// The process has mapped `descriptor` at `address`, shared and for writing.
 void report_mapping(int descriptor, void* address);
-/// The same for any other mapping, which ends at `end_offset` of the file. The tasks of all launches can read it.
-void report_read_mapping(int descriptor, void* address, std::uint64_t end_offset, bool is_shared);
+/// The same for any other mapping. The tasks of all launches can read it.
+void report_read_mapping(int descriptor, void* address, bool is_shared);
 /// The code at `caller_address` has opened `descriptor` with `flags`. See DescriptorKind::is_from_library.
 void mark_library_file(int descriptor, int flags, const void* caller_address);
 

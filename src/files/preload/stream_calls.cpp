@@ -215,7 +215,7 @@ int printf(const char* format, ...) {
 int __vdprintf_chk(int descriptor, int level, const char* format, va_list arguments) {
   report_task_write(descriptor);
   make_writable(descriptor);
-  prepare_write(descriptor, current_offset, unknown_size);
+  prepare_write(descriptor);
   const int result = REPRISE_NEXT(__vdprintf_chk)(descriptor, level, format, arguments);
   if (result < 0) report_failed_write(descriptor, errno);
   return result;

@@ -18,11 +18,10 @@ void _IO_list_unlock();
 namespace reprise::files {
 namespace {
 
-/// The last answer to Operation::prepare_write for a file.
+/// The last reported write to a file.
 struct CacheEntry {
   FileId id;
   std::uint64_t position;
-  std::uint64_t needed_size;
 };
 
 constinit std::array<CacheEntry, 1024> entries{};
@@ -42,60 +41,48 @@ std::uint64_t find_write_position() {
 
 bool may_send_to_child() { return is_in_task() || (has_started_child() && describe_caller().scope != Scope::runtime); }
 
-/// The write starts `backward_size` bytes before `offset`.
-void prepare_range(int descriptor, off_t offset, std::uint64_t size, std::uint64_t backward_size) {
+void prepare_change(int descriptor, bool is_write) {
   const std::uint64_t position = find_write_position();
   const bool may_reach_child = descriptor > STDERR_FILENO && may_send_to_child();
   struct stat status {};
   if ((position == 0 && !may_reach_child) || syscall(SYS_fstat, descriptor, &status) != 0) return;
   if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) prepare_message(descriptor);
   if (position == 0 || !S_ISREG(status.st_mode)) return;
-  if (offset == current_offset) {
-    const bool is_append = (syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
-    offset = is_append ? status.st_size : syscall(SYS_lseek, descriptor, 0L, SEEK_CUR) - backward_size;
-  }
-  if (offset < 0) return;
   const FileId id{status.st_dev, status.st_ino};
   CacheEntry& entry = entries[id.second % entries.size()];
   if (!is_locked.exchange(true)) {
-    const bool is_covered =
-        entry.id == id && entry.position == position && std::cmp_greater_equal(offset, entry.needed_size);
+    const bool is_reported = entry.id == id && entry.position == position;
     is_locked = false;
-    if (is_covered) return;
+    if (is_reported) return;
   }
   ReceivedReply reply;
-  call_server({Operation::prepare_write, describe_caller(), {descriptor}, 0, static_cast<std::uint64_t>(offset), size},
-              "", "", reply);
-  if (reply.error != 0 || is_locked.exchange(true)) return;
-  entry = {id, position, reply.value};
+  call_server({Operation::prepare_write, describe_caller(), {descriptor}, is_write ? 1 : 0}, "", "", reply);
+  if (reply.error != 0 || !is_write || is_locked.exchange(true)) return;
+  entry = {id, position};
   is_locked = false;
 }
 
 }  // namespace
 
-void prepare_write(int descriptor, off_t offset, std::uint64_t size) {
+void prepare_write(int descriptor) {
   const int previous_error = errno;
-  prepare_range(descriptor, offset, size, 0);
+  prepare_change(descriptor, true);
+  errno = previous_error;
+}
+
+void prepare_attribute_change(int descriptor) {
+  const int previous_error = errno;
+  prepare_change(descriptor, false);
   errno = previous_error;
 }
 
 void prepare_stream_write(FILE* stream, std::uint64_t size) {
   if (stream->_fileno < 0 || (get_counters().write_access_count == 0 && !may_send_to_child())) return;
-  const int previous_error = errno;
   flockfile(stream);
-  const std::uint64_t pending_size = __fpending(stream);
-  const bool is_wide = stream->_mode > 0;
   const bool is_buffered =
-      size != 0 && !is_wide && std::cmp_less_equal(size, stream->_IO_write_end - stream->_IO_write_ptr);
-  if (!is_buffered && (size != 0 || pending_size != 0)) {
-    // The descriptor's offset is at the end of what the stream has read ahead.
-    const char* start = pending_size != 0 ? stream->_IO_write_base : stream->_IO_read_ptr;
-    prepare_range(stream->_fileno, is_wide ? 0 : current_offset,
-                  is_wide || size == unknown_size ? unknown_size : pending_size + size,
-                  std::max<std::ptrdiff_t>(stream->_IO_read_end - start, 0));
-  }
+      size != 0 && stream->_mode <= 0 && std::cmp_less_equal(size, stream->_IO_write_end - stream->_IO_write_ptr);
+  if (!is_buffered && (size != 0 || __fpending(stream) != 0)) prepare_write(stream->_fileno);
   funlockfile(stream);
-  errno = previous_error;
 }
 
 void prepare_message(int descriptor) {

@@ -7,10 +7,9 @@
 
 namespace reprise::files {
 
-inline constexpr off_t current_offset = -1;
-
-/// Call this before `size` bytes at `offset` change, or the file's length does.
-void prepare_write(int descriptor, off_t offset, std::uint64_t size);
+/// Call this before the content or the length of a file changes.
+void prepare_write(int descriptor);
+void prepare_attribute_change(int descriptor);
 /// Call this before `size` bytes are added to `stream`, or with 0 before it is flushed.
 void prepare_stream_write(FILE* stream, std::uint64_t size);
 /// Call this before data are sent to the pipe or socket `descriptor`, or with -1 before a signal to another process.

@@ -263,13 +263,12 @@ void FileCalls::add_task_descriptor(const std::string& descriptor_path, const Ac
   reads.add_reader(id, name, access, true);
 }
 
-void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
-                                 const Access& access) {
+void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64_t address, const Access& access) {
   if (is_task(access)) return add_task_descriptor(descriptor_path, access);
   const std::string location = fs::read_symlink(descriptor_path);
   editor_.get_task_reads().add_read_mapping(
       access.pid, address,
-      {read_file_id(descriptor_path), end_offset,
+      {read_file_id(descriptor_path),
        is_within(location, options_.private_directory) ? "a mapped file" : view_.format_path(location)});
 }
 

@@ -71,8 +71,7 @@ class FileCalls {
   /// See Operation::share_descriptor.
   void add_task_descriptor(const std::string& descriptor_path, const Access& access);
   /// See Operation::report_read_mapping.
-  void add_read_mapping(const std::string& descriptor_path, std::uint64_t address, std::uint64_t end_offset,
-                        const Access& access);
+  void add_read_mapping(const std::string& descriptor_path, std::uint64_t address, const Access& access);
   /// The name of the file of `descriptor_path` in a message.
   [[nodiscard]] std::string format_descriptor(const std::string& descriptor_path) const;
   /// Replaces the file of a deferred descriptor with `inode` by a copy, to which its mappings then move.

@@ -372,7 +372,6 @@ void FileServer::update_position(Caller& caller) {
   if (caller.scope == Scope::task) return;
   issuing_thread_ = caller;
   if (caller.scope != Scope::program) return;  // The runtime's own requests do not say which tasks have finished.
-  editor_.get_task_reads().remove_exited_processes(caller.position);
   editor_.release_task_states(caller.oldest_task_position);
   counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
 }
@@ -557,11 +556,7 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       calls_.add_task_descriptor(location, access);
       return {};
     case Operation::report_read_mapping:
-      calls_.add_read_mapping(location, request.value, request.size, access);
-      return {};
-    case Operation::report_extended_mapping:
-      if (TaskReads::ReadMapping* mapping = reads.find_read_mapping(request.pid, request.value))
-        mapping->end_offset = unknown_size;
+      calls_.add_read_mapping(location, request.value, access);
       return {};
     case Operation::report_protection:
       record_protection(request, access);
@@ -574,8 +569,9 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       return {};
     case Operation::prepare_write:
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
-      return {.value =
-                  reads.add_change(read_file_id(location), position, request.size != 0 ? request.value : unknown_size)};
+      request.flags != 0 ? reads.add_write(read_file_id(location), position)
+                         : reads.add_change(read_file_id(location), position);
+      return {};
     case Operation::report_mapping:
       reads.add_write_mapping(request.pid, request.value, read_file_id(location), position);
       return {};
@@ -607,7 +603,7 @@ void FileServer::record_protection(const Request& request, const Access& access)
     if (request.flags != 0) {
       calls_.make_mapped_file_writable(file.inode, access);
     } else if (id.second == file.inode && !is_system_path(file.path)) {
-      editor_.get_task_reads().add_change(id, access.caller.position, file.offset);
+      editor_.get_task_reads().add_write(id, access.caller.position);
       editor_.get_task_reads().add_write_mapping(request.pid, file.address, id, access.caller.position);
     }
   }

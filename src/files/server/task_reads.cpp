@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -47,24 +45,25 @@ bool TaskReads::is_open_for_writing(FileId id) {
   return false;
 }
 
-std::uint64_t TaskReads::add_change(FileId id, std::uint64_t position, std::uint64_t offset) {
+void TaskReads::add_change(FileId id, std::uint64_t position) {
   if (const auto reader = readers_.find(id); reader != readers_.end()) {
     // A finished task may have kept its descriptor for later ones.
     if (reader->second.last_position >= view_.get_task_states().get_oldest_task_position() || is_open(id, false))
       report_conflict(reader->second.name);
   }
   forget_file(id);
-  if (view_.get_task_states().get_oldest_task_position() >= position) return 0;
+  if (view_.get_task_states().get_oldest_task_position() >= position) return;
   if (changes_.emplace(id, position).second) change_order_.emplace_back(id, position);
   auto& shared_position = counters_.change_positions[hash_file_id(id) % change_index_count];
   shared_position = std::max(shared_position.load(), position);
-  std::uint64_t end_offset = 0;
+}
+
+void TaskReads::add_write(FileId id, std::uint64_t position) {
+  add_change(id, position);
+  if (view_.get_task_states().get_oldest_task_position() >= position) return;
   for (const auto& [key, mapping] : read_mappings_) {
-    if (mapping.id != id || key.first != view_.get_issuing_pid()) continue;
-    if (offset < mapping.end_offset) report_conflict(mapping.name);
-    end_offset = std::max(end_offset, mapping.end_offset);
+    if (mapping.id == id && key.first == view_.get_issuing_pid()) report_conflict(mapping.name);
   }
-  return end_offset;
 }
 
 std::uint64_t TaskReads::get_change_position(FileId id, std::uint64_t last_position) const {
@@ -85,7 +84,6 @@ void TaskReads::release_changes(std::uint64_t position) {
 void TaskReads::add_write_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position) {
   remove_mapping(pid, address, position);
   write_mappings_[{pid, address}] = id;
-  update_counters();
 }
 
 void TaskReads::add_read_mapping(pid_t pid, std::uint64_t address, ReadMapping mapping) {
@@ -101,25 +99,6 @@ TaskReads::ReadMapping* TaskReads::find_read_mapping(pid_t pid, std::uint64_t ad
 void TaskReads::remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t position) {
   read_mappings_.erase({pid, address});
   if (const auto entry = write_mappings_.extract({pid, address}); !entry.empty()) add_change(entry.mapped(), position);
-  update_counters();
-}
-
-void TaskReads::remove_exited_processes(std::uint64_t position) {
-  for (auto entry = write_mappings_.begin(); entry != write_mappings_.end();) {
-    const auto [pid, address] = entry->first;
-    if (pid != view_.get_issuing_pid() && kill(pid, 0) != 0 && errno == ESRCH) {
-      ++entry;
-      remove_mapping(pid, address, position);
-    } else {
-      entry = write_mappings_.lower_bound({pid + 1, 0});
-    }
-  }
-}
-
-void TaskReads::update_counters() {
-  counters_.has_child_mappings =
-      !write_mappings_.empty() && (write_mappings_.begin()->first.first != view_.get_issuing_pid() ||
-                                   write_mappings_.rbegin()->first.first != view_.get_issuing_pid());
 }
 
 }  // namespace reprise::files

@@ -16,7 +16,6 @@ class TaskReads {
   /// A mapping of code outside tasks. Any task of the process can read it.
   struct ReadMapping {
     FileId id;
-    std::uint64_t end_offset = 0;
     std::string name;
   };
 
@@ -33,10 +32,10 @@ class TaskReads {
   /// Whether the process that runs the tasks, or a descendant, has `id` open or mapped for writing.
   bool is_open_for_writing(FileId id);
 
-  /// Before the launch at `position`, the program changes `id` from `offset` on. By default, it only opens the file
-  /// for writing or changes its attributes. Returns the offset from which further changes before that launch need no
-  /// call.
-  std::uint64_t add_change(FileId id, std::uint64_t position, std::uint64_t offset = unknown_size);
+  /// Before the launch at `position`, the program opens `id` for writing or changes its attributes.
+  void add_change(FileId id, std::uint64_t position);
+  /// The same for a change of its content, which any task can see if the process has mapped the file.
+  void add_write(FileId id, std::uint64_t position);
   /// The position of the last change of `id` up to `last_position`, or 0 if no unfinished task precedes it.
   [[nodiscard]] std::uint64_t get_change_position(FileId id, std::uint64_t last_position = max_position) const;
   /// The same for any file, when the program is at `position`.
@@ -44,14 +43,12 @@ class TaskReads {
   /// The tasks before `position` have finished.
   void release_changes(std::uint64_t position);
 
-  /// The process `pid` has mapped `id` for writing at `address`. No call shows its changes.
+  /// The process `pid` has mapped `id` for writing at `address`. No call shows its changes, nor the end of the process.
   void add_write_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position);
   void add_read_mapping(pid_t pid, std::uint64_t address, ReadMapping mapping);
   /// Returns null if `pid` has reported no such mapping.
   ReadMapping* find_read_mapping(pid_t pid, std::uint64_t address);
   void remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t position);
-  /// Removes the mappings for writing of the processes that have exited before the launch at `position`.
-  void remove_exited_processes(std::uint64_t position);
 
  private:
   struct Reader {
@@ -61,7 +58,6 @@ class TaskReads {
   using MappingKey = std::pair<pid_t, std::uint64_t>;  ///< The process and the address.
 
   [[nodiscard]] bool is_open(FileId id, bool is_writable) const;
-  void update_counters();
 
   const FileView& view_;
   Counters& counters_;

@@ -224,8 +224,9 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
   if (role_.is_writer()) real_files_.check_epoch();
-  task_reads_.add_change(read_file_id(file.location), access.caller.position,
-                         (open_flags & O_TRUNC) != 0 ? 0 : unknown_size);
+  const FileId id = read_file_id(file.location);
+  (open_flags & O_TRUNC) != 0 ? task_reads_.add_write(id, access.caller.position)
+                              : task_reads_.add_change(id, access.caller.position);
   ++change_count_;
   ++counters_.write_access_count;
 }
