@@ -329,6 +329,16 @@ inline bool is_within(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/');
 }
 
+/// Whether the value `paths` of `direct_paths_variable`, which may be null, names "/". Such a process has no server.
+inline bool has_root_directory(const char* paths) {
+  for (std::string_view rest = paths != nullptr ? paths : ""; !rest.empty();) {
+    const std::size_t size = std::min(rest.find(':'), rest.size());
+    if (size != 0 && std::min(rest.find_first_not_of('/'), rest.size()) == size) return true;
+    rest.remove_prefix(std::min(size + 1, rest.size()));
+  }
+  return false;
+}
+
 /// Whether the absolute `path` is one of the system's commands, other than the loader and ldconfig.
 inline bool is_system_command(std::string_view path) {
   return (is_within(path, "/bin") || is_within(path, "/usr/bin")) && !path.ends_with("/ld.so") &&

@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <functional>
 #include <random>
 #include <thread>
@@ -73,6 +74,12 @@ void copy_once(const Path& source, const Path& target) {
   remove(marker, error);
 }
 
+bool is_private_copy(const Path& path) {
+  return std::adjacent_find(path.begin(), path.end(), [](const Path& parent, const Path& name) {
+           return parent.native().starts_with("node-") && name == private_files_directory_name;
+         }) != path.end();
+}
+
 bool is_unchanged(const Path& original, const Path& copy) {
   std::error_code error;
   return file_size(original, error) == file_size(copy, error) &&
@@ -99,7 +106,7 @@ Path get_loaded_path(const Path& directory, const Path& path) {
 }
 
 void pin_file(const Path& directory, const Path& path, const Path& source) {
-  copy_once(source, get_copy_path(directory, path));
+  if (!is_private_copy(path)) copy_once(source, get_copy_path(directory, path));
 }
 
 void pin_alias(const Path& directory, const Path& alias, const Path& path) {

@@ -16,13 +16,17 @@ namespace reprise {
 /// In the run directory. It holds one pin directory for each invocation.
 inline constexpr const char* pinned_code_directory_name = "pinned-code";
 
+/// In the directory of a node. It holds the copies that code outside tasks writes, which end with their process.
+inline constexpr const char* private_files_directory_name = "private-files";
+
 /// Returns the path of which `path` is the copy, or `path` itself if it is outside `directory`.
 Path get_original_path(const Path& directory, const Path& path);
 /// The path of this process's executable, or of the file whose pinned copy that is.
 Path get_original_executable();
 /// Returns the file that the dynamic loader of this process opens for `path`.
 Path get_loaded_path(const Path& directory, const Path& path);
-/// Copies `source` as the content of the absolute `path`, unless that is pinned already.
+/// Copies `source` as the content of the absolute `path`, unless that is pinned already or a private copy. A recovery
+/// writes the latter again, at another path.
 void pin_file(const Path& directory, const Path& path, const Path& source);
 /// Records that the absolute path `alias` leads to the pinned `path` through symbolic links.
 void pin_alias(const Path& directory, const Path& alias, const Path& path);

@@ -123,8 +123,7 @@ bool install_file_hooks() {
     set_library_lock_hook(prepare_library_lock);
     return true;
   }
-  if (const char* paths = std::getenv(files::direct_paths_variable); paths != nullptr && std::strcmp(paths, "/") == 0)
-    return false;
+  if (files::has_root_directory(std::getenv(files::direct_paths_variable))) return false;
   fmt::print(stderr,
              "reprise: {} is not active, so every node and every recovery would repeat the file operations of code "
              "outside tasks. Start reprise inside the program's container, or set {}=/ if a repeat is harmless\n",

@@ -435,6 +435,27 @@ TEST_F(FilesTest, TheRootAsDirectPathLetsEveryNodeWrite) {
   EXPECT_EQ(run_shell("cat direct; echo; cat log"), "1\n1\n\n1\n");
 }
 
+TEST_F(FilesTest, WithTheRootAmongTheDirectPathsARecoveryRepeatsWritesAndChecksNoInput) {
+  node_count = 1;
+  wrapper = {"env", "REPRISE_DIRECT_PATHS=traces:/"};
+  write_file(directory / "input", "1\n");
+  const auto command = run_to_gate({"sh:cat input >> log", "checkpoint:", gate, crash});
+  write_file(directory / "input", "2\n");
+  open_gate();
+  EXPECT_EQ(command->wait().exit_status, 0);
+  EXPECT_EQ(run_shell("cat log"), "1\n2\n");
+}
+
+TEST_F(FilesTest, ARecoveryReportsNoChangeOfACopiedExecutableOrOfAnUneditedFile) {
+  // The copy finds the library of the build tree by its absolute run path.
+  wrapper = {"sh", "-c", R"(cp "$0" model && ./model "$@")"};
+  const CommandResult result = run_program({"append:log", "checkpoint:", "append:log", crash, "append:log"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(exists(other_directory / "crashed"));
+  EXPECT_THAT(result.standard_error, Not(HasSubstr("changed")));
+  EXPECT_THAT(result.standard_error, Not(HasSubstr("regenerated")));
+}
+
 TEST_F(FilesTest, ResumeNoticesAChangedStore) {
   get_output({"save:initial.zarr", "save:other.zarr"});
   get_output({"load:initial.zarr"}, {"--overwrite"});

@@ -11,6 +11,7 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/file_server.hpp"
 #include "files/server/local_file_system.hpp"
+#include "identity/pinned_code.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -29,7 +30,9 @@ std::shared_ptr<files::FileServer> final_server;
 std::mutex final_server_mutex;
 
 Path get_node_directory(const AgentConfig& agent) { return weakly_canonical(absolute(Path(agent.directory))); }
-Path get_private_parent_directory(const AgentConfig& agent) { return get_node_directory(agent) / "private-files"; }
+Path get_private_parent_directory(const AgentConfig& agent) {
+  return get_node_directory(agent) / private_files_directory_name;
+}
 Path get_backup_directory(const AgentConfig& agent) { return get_node_directory(agent) / "replaced-files"; }
 
 Path get_journal_parent_directory(const AgentConfig& agent) {

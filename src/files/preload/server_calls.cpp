@@ -57,12 +57,6 @@ bool is_part_of_run() {
   return true;
 }
 
-/// With "/" as the direct path, a process has no server.
-bool are_all_paths_direct() {
-  const char* direct_paths = std::getenv(direct_paths_variable);
-  return direct_paths != nullptr && std::strcmp(direct_paths, "/") == 0;
-}
-
 /// The inodes of the mount and the network namespace. They are 0 without /proc, which the wrappers need.
 std::array<ino_t, 2> read_namespaces() {
   const auto read_inode = [](const char* path) {
@@ -86,7 +80,7 @@ std::array<ino_t, 2> read_namespaces() {
   initial_namespaces = read_namespaces();
   // The address starts with the server's mount namespace. The server refuses the calls from another one.
   const bool is_in_container = initial_namespaces[0] != std::strtoull(address, nullptr, 10);
-  const bool is_served = initial_namespaces[0] != 0 && !are_all_paths_direct() &&
+  const bool is_served = initial_namespaces[0] != 0 && !has_root_directory(std::getenv(direct_paths_variable)) &&
                          (is_in_container ? !is_connection_refused() : is_part_of_run());
   errno = previous_error;
   if (!is_served) {
