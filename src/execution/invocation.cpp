@@ -70,8 +70,10 @@ void invoke_output_task(const TaskType& task, TaskContext context, bool is_index
       outputs->stage_directory_part(position - context.point, final_path, part);
     });
   }
-  if (const std::size_t offset = final_path.find("{}"); is_index && offset != std::string::npos)
+  if (const std::size_t offset = final_path.find("{}"); is_index && offset != std::string::npos) {
     final_path.replace(offset, 2, std::to_string(context.point));
+    final_path = files::resolve_point_path(std::move(final_path), position);
+  }
   const std::string staging_path = call_service([&] { return outputs->create_staging_path(position, final_path); });
   context.staging_path = staging_path.c_str();
   std::exception_ptr failure;

@@ -174,6 +174,7 @@ enum class Operation : std::uint8_t {
   prepare_local_publication,  ///< From any node. The second path is the staged file. See PathHistories.
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
   find_output_time,           ///< From any node. See TaskOutputs::find_output_time().
+  get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
   // From the same service. See CheckpointOutputs.
@@ -279,6 +280,7 @@ struct Counters {
   std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
   std::atomic<bool> has_staged_modes;    ///< See Operation::take_staged_mode.
+  std::atomic<bool> has_point_paths;     ///< See Operation::get_point_path.
   std::atomic<bool> has_visible_times;   ///< An open file may have a VisibleTime.
   std::atomic<bool> has_polled_paths;    ///< Operation::report_release is needed.
 };

@@ -198,6 +198,12 @@ std::uint64_t find_output_time(const std::string& staging_path, std::uint64_t po
   return send_request({Operation::find_output_time, {Scope::runtime}, {}, 0, position}, staging_path).value;
 }
 
+std::string resolve_point_path(std::string path, std::uint64_t position) {
+  if (!has_server() || !get_counters().has_point_paths) return path;
+  const Reply reply = send_request({Operation::get_point_path, {Scope::runtime}, {}, 0, position}, "");
+  return reply.text.empty() ? path : shorten_resolved_path(path, reply.text);
+}
+
 std::string shorten_resolved_path(std::string_view path, const std::string& resolved_path) {
   const std::string base_directory = get_base_directory();
   const bool is_relative = !path.starts_with('/') && resolved_path.starts_with(base_directory + '/');

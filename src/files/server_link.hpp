@@ -47,6 +47,8 @@ void prepare_output_directory(const std::string& path);
 bool take_staged_mode(const std::string& staging_path);
 /// See TaskOutputs::find_output_time().
 std::uint64_t find_output_time(const std::string& staging_path, std::uint64_t position);
+/// Returns the output `path` of the point at `position`, without the symbolic links that the program had at its launch.
+std::string resolve_point_path(std::string path, std::uint64_t position);
 /// Returns `resolved_path` relative to the base directory if `path` is relative, since machines may have different
 /// ones.
 std::string shorten_resolved_path(std::string_view path, const std::string& resolved_path);

@@ -742,6 +742,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
     case Operation::find_output_time:
       return {.value = static_cast<std::uint64_t>(outputs_.find_output_time(request.paths[0], request.value))};
+    case Operation::get_point_path:
+      return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:
       note_output_directories(view_, request.paths[0]);
       return {};

@@ -135,7 +135,7 @@ class FileServer {
   ViewEditor editor_{view_, *counters_};
   CopiedFiles copies_{view_, editor_, *counters_};
   AttributeChanges attributes_{view_, editor_};
-  TaskOutputs outputs_{view_, editor_, attributes_};
+  TaskOutputs outputs_{view_, editor_, attributes_, *counters_};
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   RepeatedEpochs repeated_epochs_{view_};

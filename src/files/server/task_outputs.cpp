@@ -68,6 +68,8 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
                            is_predicated};
   output.visible_time = view_.create_visible_time(get_file_time(), view_.get_records().get_start_time());
   const std::string first_path = format_point_path(path, point_count, 0);
+  // A refused launch has had the same positions.
+  point_paths_.erase(point_paths_.lower_bound(output.position), point_paths_.end());
   check_enclosing_stores(output);
   fetch_enclosing_stores(first_path);
   bool is_visible = is_predicated;  // See CheckpointOutputs::keep_output().
@@ -109,23 +111,23 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   if (role_.is_writer()) add_launch_time(output);
   // A fast-forward may end between the declaration of an output and its launch.
   if (!editor_.has_created_symlink() || (!role_.is_executing && output.position < role_.start_position)) return "";
-  if (first_path != path) refuse_linked_points(output);
+  if (first_path != path) add_point_paths(output);
   return resolve_program_links(path, point_count);
 }
 
-void TaskOutputs::refuse_linked_points(const OutputDeclaration& output) {
-  const std::size_t pattern_offset = output.path.find("{}");
-  const std::string directory = output.path.substr(0, output.path.rfind('/', pattern_offset));
-  const std::string resolved_directory = view_.resolve_path(directory, true, internal_access).path;
+void TaskOutputs::add_point_paths(const OutputDeclaration& output) {
+  point_paths_.erase(point_paths_.begin(),
+                     point_paths_.lower_bound(view_.get_task_states().get_oldest_task_position()));
   for (std::uint64_t point = 0; point < output.point_count; ++point) {
-    const std::string path =
-        resolved_directory + format_point_path(output.path, output.point_count, point).substr(directory.size());
-    if (resolve_program_links(path, 0).empty()) continue;
-    throw Error(
-        fmt::format("the output {} follows a symbolic link that the program has created for one point of an "
-                    "index launch. Declare the targets of those links, or link the directory above \"{{}}\"",
-                    view_.format_path(path)));
+    std::string path = resolve_program_links(format_point_path(output.path, output.point_count, point), 0);
+    if (!path.empty()) point_paths_[output.position + point] = std::move(path);
   }
+  counters_.has_point_paths = !point_paths_.empty();
+}
+
+std::string TaskOutputs::get_point_path(std::uint64_t position) const {
+  const auto path = point_paths_.find(position);
+  return path != point_paths_.end() ? path->second : "";
 }
 
 void TaskOutputs::add_launch_time(const OutputDeclaration& output) {

@@ -11,13 +11,16 @@ class TaskOutputs {
   static constexpr std::uint64_t claim_timeout_milliseconds = 2000;
   static constexpr std::uint64_t progress_timeout_milliseconds = 60'000;
 
-  TaskOutputs(FileView& view, ViewEditor& editor, AttributeChanges& attributes)
-      : view_(view), editor_(editor), attributes_(attributes) {}
+  TaskOutputs(FileView& view, ViewEditor& editor, AttributeChanges& attributes, Counters& counters)
+      : view_(view), editor_(editor), attributes_(attributes), counters_(counters) {}
 
   /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
   /// Returns the text of the reply: see Operation::declare_output.
   std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, bool is_predicated,
                              const Access& access);
+  /// The absolute path of the point at `position`, if it has a symbolic link of the program. The result of
+  /// declare_output() covers only the links before "{}". Otherwise an empty text.
+  [[nodiscard]] std::string get_point_path(std::uint64_t position) const;
   /// Gives the staged output of the task at `position` the time of its launch, so that the modification times of files
   /// are in program order. A time that the task has set stays, unless it lies between the launch and now.
   void set_launch_time(const std::string& staging_path, std::uint64_t position) const;
@@ -69,8 +72,7 @@ class TaskOutputs {
                          const Access& access);
   /// Returns an empty text unless `path` follows a symbolic link of the program.
   std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
-  /// The result of declare_output() covers only the links before "{}". Throws Error for a later link of the program.
-  void refuse_linked_points(const OutputDeclaration& output);
+  void add_point_paths(const OutputDeclaration& output);
   /// Throws OutputConflictError if `output` is inside a store, which may be yet to be published.
   void check_enclosing_stores(const OutputDeclaration& output);
   /// Under `--output-location local`, throws RetryRequest until the writer's machine has the stores above `path`. A
@@ -90,6 +92,8 @@ class TaskOutputs {
   PathUsages& usages_ = view_.get_usages();
   ViewEditor& editor_;
   AttributeChanges& attributes_;
+  Counters& counters_;
+  std::map<std::uint64_t, std::string> point_paths_;  ///< By the position of the task.
   std::vector<OutputDeclaration> declared_outputs_;
   /// The originals that the program has read before it became the writer, each with the position of its output.
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
