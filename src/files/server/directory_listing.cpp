@@ -9,6 +9,10 @@
 namespace reprise::files {
 namespace {
 
+bool is_module_name(const std::string& path) {
+  return path.ends_with(".py") || path.ends_with(".pyc") || path.ends_with(".so");
+}
+
 /// The kind that a launch has left at `path`. Returns nothing if the path must be resolved instead.
 std::optional<FileKind> find_output_kind(FileView& view, const std::string& path, const Access& access) {
   const TaskState* state = view.get_task_states().find_state(path, access.caller);
@@ -21,6 +25,8 @@ std::optional<FileKind> find_output_kind(FileView& view, const std::string& path
   if (source != FileSource::output || kind == FileKind::absent) return std::nullopt;
   if (access.caller.scope != Scope::task) return kind;
   if (access.caller.is_internal) return std::nullopt;
+  // Python's importer lists the directory of the script, and ignores the files that are no modules.
+  if (access.caller.is_import && kind == FileKind::regular && !is_module_name(path)) return kind;
   const bool is_predicated = has_first_path && view.get_usages().has_predicated_output(path, version);
   const ViewOptions& options = view.get_options();
   const bool is_synchronous = view.get_role().are_outputs_synchronous;
