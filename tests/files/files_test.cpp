@@ -447,8 +447,8 @@ TEST_F(FilesTest, WithTheRootAmongTheDirectPathsARecoveryRepeatsWritesAndChecksN
 }
 
 TEST_F(FilesTest, ARecoveryReportsNoChangeOfACopiedExecutableOrOfAnUneditedFile) {
-  // The copy finds the library of the build tree by its absolute run path.
-  wrapper = {"sh", "-c", R"(cp "$0" model && ./model "$@")"};
+  wrapper = {"env", std::string("LD_LIBRARY_PATH=") + REPRISE_BINARY_DIRECTORY + "/lib", "sh", "-c",
+             R"(cp "$0" model && ./model "$@")"};
   const CommandResult result = run_program({"append:log", "checkpoint:", "append:log", crash, "append:log"});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_TRUE(exists(other_directory / "crashed"));

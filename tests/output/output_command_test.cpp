@@ -207,7 +207,7 @@ class SeparateDisksTest : public OutputCommandTest {
     for (int node = first_node; node < node_count; ++node) {
       Arguments command{"env",
                         should_load_store ? "LOAD_STORE=1" : "--",
-                        "REPRISE_DIRECT_PATHS=" + (directory / "gate").string(),  // No survivor knows of the wait.
+                        "REPRISE_DIRECT_PATHS=" + (is_gate_direct ? (directory / "gate").string() : ""),
                         get_program_path("reprise"),
                         subcommand,
                         "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4",
@@ -244,6 +244,7 @@ class SeparateDisksTest : public OutputCommandTest {
   }
 
   bool should_load_store = false;
+  bool is_gate_direct = true;  ///< No survivor knows that a task waits for it.
   std::vector<Descriptor> reservations;
   std::uint16_t port = cli::reserve_ports(reservations);
   std::map<int, std::unique_ptr<BackgroundCommand>> nodes;
@@ -261,6 +262,18 @@ TEST_F(SeparateDisksTest, FilesReachTheCoordinatorAlthoughItsPredecessorIsDestro
   }
   ASSERT_EQ(directories.size(), 1U);
   EXPECT_EQ(read_tree(directories[0]), compute_expected_tree(10));
+}
+
+TEST_F(SeparateDisksTest, ATakeoverRefusesAFileForWhichATaskOfTheLostMachineWasWaiting) {
+  is_gate_direct = false;
+  start_run({}, 9);
+  wait_for_gate();
+  nodes.erase(3);  // It runs the waiting task.
+  rename(get_disk(3), directory / "destroyed");
+  write_file(directory / "gate", "");
+  const CommandResult result = nodes.at(0)->wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, ::testing::HasSubstr("/gate has changed"));
 }
 
 TEST_F(SeparateDisksTest, ResumeAndOverwriteRemoveTheTemporaryDirectoriesOfACrash) {

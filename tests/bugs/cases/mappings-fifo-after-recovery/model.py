@@ -1,4 +1,6 @@
 import os
+import subprocess
+import sys
 import time
 
 import reprise
@@ -18,6 +20,9 @@ while not os.path.exists(os.environ["REPRISE_DIRECT_PATHS"]):
     time.sleep(0.05)
 total += runtime.wait(runtime.launch(compute_level, 3))
 print("opening", flush=True)
+reader = subprocess.Popen(["cat", "rows"]) if "read" in sys.argv else None
 with open("rows", "w") as file:
     print(total, file=file)
+if reader:
+    reader.wait()
 print("total", runtime.wait(runtime.launch(compute_level, total)))

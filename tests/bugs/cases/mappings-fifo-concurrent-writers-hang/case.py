@@ -2,7 +2,7 @@
 
 Trigger: four background children each write one row. On the other nodes, the server closes its discarding reader when
 one child has closed the FIFO, although it has already answered the `open` of the next, which then blocks for ever.
-The run must stop and name the FIFO. Control: the children run one after another, with the same stop.
+The run must stop and name the FIFO. Control: the reader is inside the run, and gets all rows.
 """
 
 from harness.processes import wait_until
@@ -15,11 +15,15 @@ STEP_COUNT = 100
 def check_scenario(scenario: Scenario) -> Verdict:
     model = scenario.build_program("empty_model.c")
     directory = scenario.create_directory("work")
-    separator = ";" if scenario.is_control else "&"
-    script = f"""mkfifo rows
-        for step in $(seq {STEP_COUNT}); do for member in 1 2 3 4; do echo $step $member >rows {separator} done; wait
-        done; {model}; echo done"""
+    # The script's own descriptor keeps the FIFO open between the children.
+    reader = "sort <rows | uniq | wc -l & exec 3>rows" if scenario.is_control else ":"
+    script = f"""mkfifo rows; {reader}
+        for step in $(seq {STEP_COUNT}); do (for member in 1 2 3 4; do echo $step $member >rows & done; wait); done
+        exec 3>&-; wait; {model}; echo done"""
     run = scenario.start_run("--nodes 2 --workers 1", ["bash", "-c", script], directory)
+    if scenario.is_control:
+        expected = (0, f"{4 * STEP_COUNT}\ndone\n")
+        return run.wait_for_exit(60).result == expected, expected, run.describe_result()
     wait_until((directory / "rows").exists, "the FIFO")
     scenario.start_process(["bash", "-c", "exec cat <>rows"], directory)
     run.wait_for_exit(60)
