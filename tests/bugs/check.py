@@ -13,12 +13,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness.compiler import PROGRAM_CACHE_VARIABLE
+from harness.scenario import PYTHON
 from harness.verdict import Outcome
 
 DIRECTORY = Path(__file__).resolve().parent
 CASE_TIMEOUT_SECONDS = 280
 SKIP_STATUS = 77
-INTERPRETERS = {".py": "/usr/bin/python3", ".sh": "bash"}
+INTERPRETERS = {".py": [PYTHON], ".sh": ["bash"], ".toml": [PYTHON, "-m", "harness.differential"]}
 ISOLATION = ["setpriv", "--pdeathsig=KILL", "unshare", "--pid", "--net", "--uts", "--mount-proc", "--kill-child"]
 # The shell stays the first process of the PID namespace, and so reaps orphans.
 SETUP_SCRIPT = (
@@ -60,7 +61,7 @@ def run_case(script: Path, options: argparse.Namespace) -> tuple[Outcome, str]:
     directory.chmod(0o755)
     temporary_directory = Path(tempfile.mkdtemp(prefix="tmp-"))
     temporary_directory.chmod(0o1777)
-    command = [*ISOLATION, "bash", "-c", SETUP_SCRIPT, "bash", INTERPRETERS[script.suffix], str(script)]
+    command = [*ISOLATION, "bash", "-c", SETUP_SCRIPT, "bash", *INTERPRETERS[script.suffix], str(script)]
     command += [str(options.prefix), *(["--control"] if options.control else [])]
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         try:
