@@ -73,9 +73,11 @@ target_include_directories(reprise_objects SYSTEM PRIVATE ${SCOTCH_INCLUDE_DIREC
 target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::compressors ${SCOTCH_LIBRARY}
                       ${SCOTCH_ERROR_LIBRARY})
 
-# A program that links this contains the whole runtime, whose internal symbols libreprise does not export.
+# A program that links this contains the whole runtime, whose internal symbols libreprise does not export. With
+# sanitizers, a copy in each test would take gigabytes, so they link libreprise, which then exports everything.
 add_library(reprise_internal INTERFACE)
-target_link_libraries(reprise_internal INTERFACE reprise_objects $<TARGET_OBJECTS:reprise_objects>)
+target_link_libraries(reprise_internal INTERFACE reprise_objects
+                      $<IF:$<BOOL:${REPRISE_SANITIZERS}>,reprise,$<TARGET_OBJECTS:reprise_objects>>)
 
 add_library(reprise SHARED)
 add_library(reprise::reprise ALIAS reprise)

@@ -7,6 +7,8 @@ CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 STAGE = scripts/run-stage.sh $@
 # Leaves the cores to the tests of another configuration whenever those need them.
 IN_BACKGROUND = chrt --idle 0
+# The sanitizers' tests wait for their builds. So the builds hold this lock, and clang-tidy starts when they have ended.
+BUILD_LOCK = CMakeLists.txt
 # The tests of the release build have timeouts that those of the sanitizers would break, so a lock keeps them apart.
 RUN_TESTS = flock $(1) --close Makefile $(STAGE) $(2) scripts/run-tests.sh $(3) --parallel $(JOBS) $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
@@ -56,7 +58,7 @@ build-tsan: OPTIMIZATION = -O1
 build-asan build-tsan: test-packages
 	$(CONFIGURE) -B $@ -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='$(OPTIMIZATION) -D_GLIBCXX_ASSERTIONS' \
 	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF -DREPRISE_UNITY_BUILD=ON
-	$(STAGE) $(IN_BACKGROUND) ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
+	flock --shared --close $(BUILD_LOCK) $(STAGE) $(IN_BACKGROUND) ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
 
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
 test-asan test-tsan: test-%: build-%
@@ -95,10 +97,11 @@ lint-types: lint-packages
 lint-harness: lint-packages
 	@$(STAGE) mypy --strict --cache-dir .mypy_cache/harness $(BUG_HARNESS_FILES)
 
-# Clang finds deprecated calls inside GCC 12's std::stable_sort. GCC reports those of this project.
+# Clang finds deprecated calls inside GCC 12's std::stable_sort. GCC reports those of this project. Huge pages save a tenth.
 lint-tidy: lint-packages
-	$(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_UNITY_BUILD=ON
-	$(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint \
+	CXXFLAGS= $(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_UNITY_BUILD=ON
+	flock --exclusive $(BUILD_LOCK) true
+	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 $(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint \
 	  -extra-arg=-Wno-deprecated-declarations '\.(c|cpp|cxx)$$'
 
 lint-packages:

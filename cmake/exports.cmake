@@ -15,6 +15,10 @@ foreach(header ${public_headers})
     list(APPEND exported_patterns reprise::${pattern} reprise::detail::${pattern})
   endforeach()
 endforeach()
+# See reprise_internal.
+if(NOT REPRISE_SANITIZERS)
+  set(hidden_symbols "local: *;")
+endif()
 
 # The mangled names are the type information of reprise::Error. See standard_units.cpp for the names of libgfortran.
 file(CONFIGURE OUTPUT exports.map CONTENT [[
@@ -23,7 +27,7 @@ GFORTRAN_8 {
 };
 REPRISE {
   global: reprise_*; __reprise_MOD_*; _QMreprise*; _ZT?N7reprise5ErrorE; extern "C++" { @exported_patterns@; };
-  local: *;
+  @hidden_symbols@
 };
 ]])
 target_link_options(reprise PRIVATE LINKER:--version-script=${PROJECT_BINARY_DIR}/exports.map)

@@ -32,6 +32,10 @@ function(reprise_add_test name)
   target_compile_definitions(${name} PRIVATE REPRISE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                              REPRISE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
   target_link_libraries(${name} PRIVATE reprise_internal GTest::gmock GTest::gtest_main ${TEST_LIBRARIES})
+  # Halves the compile time. The tests that run tasks in their own process instantiate the public templates as users do.
+  if(NOT runtime_test_harness IN_LIST TEST_LIBRARIES)
+    target_compile_options(${name} PRIVATE -Og)
+  endif()
   add_dependencies(${name} isolate_test ${TEST_DEPENDS})
   if(NOT TARGET ${TEST_LABEL}_tests)
     add_custom_target(${TEST_LABEL}_tests)

@@ -14,8 +14,8 @@ rm -rf "$installation"
 "$prefix/bin/python" -m venv --system-site-packages --without-pip "$installation"
 python=$installation/bin/python
 export CMAKE_BUILD_PARALLEL_LEVEL=${JOBS:-$(nproc)}
-# The build type None has no optimization, which would take most of the time. The idle priority leaves the cores to tests
-# that run meanwhile.
+# -Og compiles faster than any other level, -O0 included. The idle priority leaves the cores to tests that run meanwhile.
+export CXXFLAGS="${CXXFLAGS:-} -Og"
 CMAKE_ARGS="-DCMAKE_PREFIX_PATH=$prefix -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON" chrt --idle 0 "$python" -m pip install --quiet \
   --no-build-isolation --no-index -Cbuild-dir="$build/pip" -Ccmake.build-type=None \
   -Ccmake.define.CMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' .
