@@ -76,8 +76,11 @@ target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::com
 # A program that links this contains the whole runtime, whose internal symbols libreprise does not export. With
 # sanitizers, a copy in each test would take gigabytes, so they link libreprise, which then exports everything.
 add_library(reprise_internal INTERFACE)
-target_link_libraries(reprise_internal INTERFACE reprise_objects
-                      $<IF:$<BOOL:${REPRISE_SANITIZERS}>,reprise,$<TARGET_OBJECTS:reprise_objects>>)
+if(REPRISE_SANITIZERS)
+  target_link_libraries(reprise_internal INTERFACE reprise_objects reprise)
+else()
+  target_link_libraries(reprise_internal INTERFACE reprise_objects $<TARGET_OBJECTS:reprise_objects>)
+endif()
 
 add_library(reprise SHARED)
 add_library(reprise::reprise ALIAS reprise)

@@ -5,6 +5,9 @@ set -uo pipefail
 build=$1
 shift
 
+# ThreadSanitizer overwrites the shadow of such an allocation instead of remapping it, after which each page would fault
+# twice and flush the TLB of every thread. The limit excludes the threads' stacks.
+export TSAN_OPTIONS=clear_shadow_mmap_threshold=4000000:${TSAN_OPTIONS:-}
 ctest --test-dir "$build" --output-on-failure --no-tests=error --output-junit results.xml "$@"
 status=$?
 skipped_count=$(grep --count '<skipped' "$build/results.xml")
