@@ -167,8 +167,12 @@ void EventLoop::wait_for_event() {
   flush_complete_frames();
   // Another worker wakes this thread only when it finishes the oldest operation.
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
-  const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
-  if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
+  const Duration idle_start_time = std::max(last_run_time_, last_frame_time_);
+  const Duration idle_duration = now_ - idle_start_time;
+  waits_.record_wait(idle_start_time, now_);
+  // The hops of a reduction between machines can take milliseconds each, and every wake-up would add to them.
+  const bool is_mostly_idle = waits_.is_mostly_idle(idle_start_time) && !messenger_.needs_socket_polls();
+  if (idle_duration < (is_mostly_idle ? yield_delay : max_spin_duration) && spin_policy_.should_spin(now_)) {
     if (idle_duration > yield_delay) scheduler_.yield_cpu();
     return spin_for_event();
   }
@@ -180,6 +184,7 @@ void EventLoop::wait_for_event() {
   const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
   scheduler_.announce_wakeup();
   count_idle_time();
+  waits_.record_wait(idle_start_time, now_);
   // The checkpoint service also ends a poll.
   if (!has_frames) handle_tick(now_ - last_run_time_);
 }

@@ -528,7 +528,7 @@ bool Scheduler::announce_sleep() {
   return false;
 }
 
-std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration start_time) {
+std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration start_time, Duration max_duration) {
   Worker& worker = workers_[worker_index];
   Worker* victim = nullptr;
   for (Duration check_time = start_time + steal_delay; !is_stopping_.load(std::memory_order_relaxed);) {
@@ -548,7 +548,7 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     schedules_.check_issuer(worker_index);
     // Under contention, an idle core lets the kernel run the worker for which the others wait.
     const bool is_contended = has_contention();
-    if (now - start_time >= (is_contended ? worker_yield_delay : max_worker_spin_duration)) return std::nullopt;
+    if (now - start_time >= (is_contended ? worker_yield_delay : max_duration)) return std::nullopt;
     if (now - start_time >= cpu_check_delay && !is_contended) cpu_spreader_.leave_shared_cpu(worker_index, now);
     if (now - start_time >= worker_yield_delay) {
       worker.is_polling.store(false, std::memory_order_relaxed);
@@ -560,11 +560,11 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
   return false;
 }
 
-bool Scheduler::wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin) {
+bool Scheduler::wait_for_work(std::size_t worker_index, Duration start_time, Duration spin_duration) {
   Worker& worker = workers_[worker_index];
-  if (may_spin) {
+  if (spin_duration > Duration::zero()) {
     worker.is_polling.store(true, std::memory_order_relaxed);
-    const std::optional<bool> should_steal = spin_for_work(worker_index, start_time);
+    const std::optional<bool> should_steal = spin_for_work(worker_index, start_time, spin_duration);
     worker.is_polling.store(false, std::memory_order_relaxed);
     if (should_steal) return *should_steal;
   }
@@ -585,6 +585,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   register_task_thread();
   SpinPolicy spin_policy(may_spin_);
+  WaitHistory waits;
   bool should_steal = true;
   bool is_contended = false;
   try {
@@ -607,8 +608,11 @@ void Scheduler::run_worker(std::size_t worker_index) {
         const bool should_spin = spin_policy.should_spin(now);
         if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
-        should_steal = wait_for_work(worker_index, now, should_spin);
-        worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
+        const Duration spin_duration = waits.is_mostly_idle(now) ? worker_yield_delay : max_worker_spin_duration;
+        should_steal = wait_for_work(worker_index, now, should_spin ? spin_duration : Duration::zero());
+        const Duration end_time = get_system_clock().get_time();
+        waits.record_wait(now, end_time);
+        worker.idle_time.store(offset + end_time, std::memory_order_relaxed);
         cpu_spreader_.record_cpu(worker_index);
       }
     }

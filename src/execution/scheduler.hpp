@@ -289,9 +289,9 @@ class Scheduler {
   /// As run_operations, while is_running_fragments().
   std::size_t run_fragments(std::size_t limit, int poll_count);
   /// Returns whether the worker should steal next.
-  bool wait_for_work(std::size_t worker_index, Duration start_time, bool may_spin);
-  /// Returns nothing after `max_worker_spin_duration`, and otherwise as wait_for_work.
-  std::optional<bool> spin_for_work(std::size_t worker_index, Duration start_time);
+  bool wait_for_work(std::size_t worker_index, Duration start_time, Duration spin_duration);
+  /// Returns nothing after `max_duration`, and otherwise as wait_for_work.
+  std::optional<bool> spin_for_work(std::size_t worker_index, Duration start_time, Duration max_duration);
 
   OperationRunner& runner_;
   std::function<void()> wake_issuer_;

@@ -10,4 +10,5 @@ reprise_add_test(task_watchdog_test SOURCES task_watchdog_test.cpp)
 reprise_add_test(execution_test SOURCES float_environment_test.cpp transfer_test.cpp reduction_pattern_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)
 reprise_add_test(compiled_schedule_test SOURCES compiled_schedule_test.cpp schedule_selector_test.cpp cpu_spreader_test.cpp
+                 spin_policy_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)
