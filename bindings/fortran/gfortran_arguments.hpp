@@ -68,8 +68,7 @@ class GfortranArguments {
   Descriptor convert_value(const GfortranDescriptor* value) {
     if (value == nullptr) return nullptr;
     if (value->rank != 0 || value->element_size < sizeof(std::int32_t) ||
-        value->type > GfortranDescriptor::Type::derived ||
-        (is_polymorphic && (value->text_length != 0 || value->dynamic_type->name_hash == wide_text_hash)))
+        value->type > GfortranDescriptor::Type::derived || is_polymorphic_text(*value))
       return convert_general_value(*value);
     return &add_descriptor(value->address, value->element_size, 0, convert_type(*value));
   }
@@ -84,12 +83,26 @@ class GfortranArguments {
       const auto length = va_arg(hidden_arguments, std::size_t);
       if (values[path_index] != nullptr) const_cast<CFI_cdesc_t*>(values[path_index])->elem_len = length;
     } else {
-      for (std::size_t index = 1; index < value_count; ++index) va_arg(hidden_arguments, const char*);
-      std::array<std::size_t, value_count> lengths;
-      std::size_t length_bits = 0;
-      for (std::size_t& length : lengths) length_bits |= length = va_arg(hidden_arguments, std::size_t);
-      if (length_bits != 0 || has_general_value_) correct_texts(values, lengths);
+      Lengths lengths;
+      if (read_text_lengths(hidden_arguments, lengths) || has_general_value_) correct_texts(values, lengths);
     }
+  }
+
+  /// The type of a descriptor of one number, without a conversion. REPRISE_BYTE for any other descriptor. A result of
+  /// REPRISE_INT32 holds only unless may_have_wide_text().
+  static reprise_type get_number_type(const GfortranDescriptor& value) {
+    using enum GfortranDescriptor::Type;
+    if (value.rank != 0 || value.address == nullptr || (value.type != real && value.type != integer) ||
+        is_polymorphic_text(value))
+      return REPRISE_BYTE;
+    if (value.element_size == sizeof(double)) [[likely]]
+      return value.type == real ? REPRISE_DOUBLE : REPRISE_INT64;
+    if (value.element_size == sizeof(float)) return value.type == real ? REPRISE_FLOAT : REPRISE_INT32;
+    return REPRISE_BYTE;
+  }
+  static bool may_have_wide_text(std::va_list hidden_arguments) {
+    Lengths lengths;
+    return !is_polymorphic && read_text_lengths(hidden_arguments, lengths);
   }
 
  private:
@@ -98,6 +111,18 @@ class GfortranArguments {
   static constexpr bool is_polymorphic = REPRISE_GFORTRAN_VERSION > 12;
 
   using Storage = CFI_CDESC_T(CFI_MAX_RANK);
+  using Lengths = std::array<std::size_t, value_count>;
+
+  static bool is_polymorphic_text(const GfortranDescriptor& value) {
+    return is_polymorphic && (value.text_length != 0 || value.dynamic_type->name_hash == wide_text_hash);
+  }
+  /// Returns whether any length is not 0.
+  static bool read_text_lengths(std::va_list hidden_arguments, Lengths& lengths) {
+    for (std::size_t index = 1; index < value_count; ++index) va_arg(hidden_arguments, const char*);
+    std::size_t length_bits = 0;
+    for (std::size_t& length : lengths) length_bits |= length = va_arg(hidden_arguments, std::size_t);
+    return length_bits != 0;
+  }
 
   static CFI_dim_t convert_dimension(const GfortranDescriptor::Dimension& dimension, std::ptrdiff_t stride_unit) {
     return {0, dimension.upper_bound - dimension.lower_bound + 1,

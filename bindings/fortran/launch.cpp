@@ -71,21 +71,22 @@ REPRISE_INLINE std::span<const reprise_access> get_accesses(Descriptor accesses)
   return {static_cast<const reprise_access*>(accesses->base_addr), static_cast<std::size_t>(accesses->dim[0].extent)};
 }
 
-/// Calls `add(type, data)` for each argument. Returns false as soon as that does, or if an argument follows an absent
-/// one.
-template <class Add, class... Rest>
-REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&... rest) {
+/// Calls `visit` for each argument. Returns false as soon as that does, or if an argument follows an absent one.
+template <class Visitor, class First, class... Rest>
+REPRISE_INLINE bool visit_arguments(const Visitor& visit, const First* first, const Rest*... rest) {
   if (first == nullptr) return ((rest == nullptr) && ...);
-  if (!add(get_scalar_type(*first), first->base_addr)) return false;
-  if constexpr (sizeof...(Rest) > 0) return add_scalars(add, rest...);
+  if (!visit(*first)) return false;
+  if constexpr (sizeof...(Rest) > 0) return visit_arguments(visit, rest...);
   return true;
 }
 
 using ArgumentList = std::span<const Descriptor, ScalarArguments::capacity>;
 
+/// Calls `add(type, data)` for each argument, as visit_arguments does.
 template <class Add>
 REPRISE_INLINE bool add_scalar_list(const Add& add, ArgumentList list) {
-  return add_scalars(add, list[0], list[1], list[2], list[3], list[4], list[5], list[6], list[7]);
+  const auto visit = [&](const CFI_cdesc_t& value) { return add(get_scalar_type(value), value.base_addr); };
+  return visit_arguments(visit, list[0], list[1], list[2], list[3], list[4], list[5], list[6], list[7]);
 }
 
 [[gnu::noinline]] void issue_launch(const reprise_task_type* task_type, Descriptor accesses, ArgumentList descriptors,
@@ -109,15 +110,6 @@ REPRISE_INLINE bool add_scalar_list(const Add& add, ArgumentList list) {
   }
 }
 
-REPRISE_INLINE void launch_task(const reprise_task_type* task_type, Descriptor accesses, ArgumentList arguments,
-                                reprise_future* result, const GeneralOptions& general, const void* return_address) {
-  const auto hash_arguments = [&](const auto& add) { return add_scalar_list(add, arguments); };
-  if (is_single_launch(accesses, general) && result == nullptr &&
-      skip_remote_launch(task_type, get_accesses(accesses), hash_arguments))
-    return;
-  issue_launch(task_type, accesses, arguments, result, GeneralOptions(general), return_address);
-}
-
 }  // namespace
 
 #ifdef REPRISE_GFORTRAN_VERSION
@@ -130,8 +122,31 @@ extern "C" [[gnu::flatten]] void __reprise_MOD_reprise_launch(
     const GfortranDescriptor* argument8, reprise_future* result, const int* point_count,
     const std::array<int, 2>* placement, const char* output_path, const reprise_future* predicate,
     const double* threshold, const GfortranDescriptor* default_result, ...) {
-  GfortranArguments converter;
   std::va_list hidden_arguments;
+  if (result == nullptr && point_count == nullptr && placement == nullptr && output_path == nullptr &&
+      predicate == nullptr && threshold == nullptr && default_result == nullptr && accesses != nullptr &&
+      accesses->address != nullptr && accesses->dimensions[0].stride == 1) [[likely]] {
+    const auto hash_arguments = [&](const auto& add) {
+      bool has_int32 = false;
+      const auto visit = [&](const GfortranDescriptor& value) {
+        const reprise_type type = GfortranArguments::get_number_type(value);
+        has_int32 |= type == REPRISE_INT32;
+        return add(type, value.address);
+      };
+      return visit_arguments(visit, argument1, argument2, argument3, argument4, argument5, argument6, argument7,
+                             argument8) &&
+             !(has_int32 && GfortranArguments::may_have_wide_text(hidden_arguments));
+    };
+    const GfortranDescriptor::Dimension& dimension = accesses->dimensions[0];
+    const std::span access_list(static_cast<const reprise_access*>(accesses->address),
+                                std::max<std::ptrdiff_t>(0, dimension.upper_bound - dimension.lower_bound + 1));
+    va_start(hidden_arguments, default_result);
+    const bool is_skipped = skip_remote_launch(*task_type, access_list, hash_arguments);
+    va_end(hidden_arguments);
+    if (is_skipped) [[likely]]
+      return;
+  }
+  GfortranArguments converter;
   va_start(hidden_arguments, default_result);
   const GfortranArguments::Values values = report_errors("reprise_launch", [&] {
     GfortranArguments::Values converted{converter.convert_value(argument1),  converter.convert_value(argument2),
@@ -143,9 +158,10 @@ extern "C" [[gnu::flatten]] void __reprise_MOD_reprise_launch(
     return converted;
   });
   va_end(hidden_arguments);
-  launch_task(*task_type, converter.convert_accesses(accesses), std::span(values).first<ArgumentList::extent>(), result,
-              {point_count, placement, values[GfortranArguments::path_index], predicate, threshold, values.back()},
-              __builtin_return_address(0));
+  issue_launch(*task_type, converter.convert_accesses(accesses), std::span(values).first<ArgumentList::extent>(),
+               result,
+               {point_count, placement, values[GfortranArguments::path_index], predicate, threshold, values.back()},
+               __builtin_return_address(0));
 }
 
 #else
@@ -155,10 +171,13 @@ extern "C" [[gnu::flatten]] void reprise_fortran_launch(
     Descriptor argument3, Descriptor argument4, Descriptor argument5, Descriptor argument6, Descriptor argument7,
     Descriptor argument8, reprise_future* result, const int* point_count, const std::array<int, 2>* placement,
     Descriptor output_path, const reprise_future* predicate, const double* threshold, Descriptor default_result) {
-  launch_task(*task_type, accesses,
-              std::array{argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8},
-              result, {point_count, placement, output_path, predicate, threshold, default_result},
-              __builtin_return_address(0));
+  const std::array arguments{argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8};
+  const GeneralOptions general{point_count, placement, output_path, predicate, threshold, default_result};
+  const auto hash_arguments = [&](const auto& add) { return add_scalar_list(add, arguments); };
+  if (is_single_launch(accesses, general) && result == nullptr &&
+      skip_remote_launch(*task_type, get_accesses(accesses), hash_arguments))
+    return;
+  issue_launch(*task_type, accesses, arguments, result, GeneralOptions(general), __builtin_return_address(0));
 }
 
 #endif
