@@ -451,7 +451,7 @@ template <bool IsConcurrent>
 std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
-    count += run_transfers();
+    if (has_ready_transfers()) count += run_ready_transfers();
     Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, false)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
