@@ -19,6 +19,8 @@ enum class MessageKind : std::uint8_t { fetch, update, future, gather, broadcast
 constexpr std::uint64_t make_tag(MessageKind kind, std::uint64_t access = 0, std::uint64_t slice = 0) {
   return static_cast<std::uint64_t>(kind) | access << 3 | slice << 16;
 }
+constexpr MessageKind get_message_kind(std::uint64_t tag) { return static_cast<MessageKind>(tag & 7); }
+constexpr std::uint64_t get_slice_index(std::uint64_t tag) { return tag >> 16; }
 
 /// A payload of at least this size is passed to the transport from where it is, in pieces.
 inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;

@@ -1,6 +1,7 @@
 #include "execution/transfer_runner.hpp"
 
 #include "execution/scheduler.hpp"
+#include "messaging/relay.hpp"
 
 namespace reprise {
 namespace {
@@ -37,6 +38,8 @@ bool TransferRunner::send_part(const Operation& operation, const TransferPart& p
                                      .deadline = {position, operation.get_round()},
                                      .memory = find_contiguous_memory(slice),
                                      .operation = operation.index};
+  if (const auto relay = find_wide_access_relay(layout_, part.peer, part.tag, slice.tile->field->tile_count))
+    messenger_.get_outbox().offer_relay(part.peer, *relay);
   return messenger_.send_transfer(transfer, [&slice](char* bytes) { gather_segments(slice.segments, bytes); });
 }
 

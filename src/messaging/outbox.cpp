@@ -88,42 +88,63 @@ void Outbox::seal_buffer(Channel& channel) {
   append_part(channel, {*bytes, bytes});
 }
 
+void Outbox::offer_relay(std::uint32_t peer, std::uint32_t relay) {
+  Channel& channel = get_channel(peer);
+  if (channel.has_sent_directly || channel.relayed_frame_count >= max_relayed_frames_before_connecting) return;
+  if (!std::exchange(channel.offered_relay, relay)) ++offered_relay_count_;
+}
+
 void Outbox::send_due_frames() {
-  if (due_channels_.size() > max_direct_frame_count) relay_small_frames();
+  if (const bool is_burst = due_channels_.size() > max_direct_frame_count; is_burst || offered_relay_count_ != 0)
+    relay_frames(is_burst);
   for (Channel* channel : due_channels_) send_frame(*channel);
   due_channels_.clear();
   send_large_payloads();
 }
 
-void Outbox::relay_small_frames() {
+std::uint32_t Outbox::choose_next_hop(const Channel& channel, bool is_burst) const {
+  const std::uint32_t peer = channel.frame.peer;
+  // An immediate frame may hold control messages, which must stay in order.
+  if (channel.frame.deadline.is_immediate() || !channel.parts.empty()) return peer;
+  const bool is_small = is_burst && channel.size <= max_relayed_frame_bytes;
+  const std::uint32_t relay = channel.offered_relay.value_or(is_small ? choose_relay(layout_, peer) : peer);
+  return relay == layout_.node_index ? peer : relay;
+}
+
+void Outbox::relay_frames(bool is_burst) {
   std::map<std::uint32_t, std::vector<Channel*>> channels_by_relay;
   for (Channel* channel : std::exchange(due_channels_, {})) {
-    // An immediate frame may hold control messages, which must stay in order.
-    const bool is_small =
-        !channel->frame.deadline.is_immediate() && channel->parts.empty() && channel->size <= max_relayed_frame_bytes;
-    const std::uint32_t relay = choose_relay(layout_, channel->frame.peer);
-    (is_small && relay != channel->frame.peer && relay != layout_.node_index ? channels_by_relay[relay] : due_channels_)
-        .push_back(channel);
+    const std::uint32_t next_hop = choose_next_hop(*channel, is_burst);
+    (next_hop == channel->frame.peer ? due_channels_ : channels_by_relay[next_hop]).push_back(channel);
+  }
+  // The frame of a relay is not relayed itself.
+  for (auto& [relay, channels] : channels_by_relay) {
+    const auto direct = std::ranges::partition(
+        channels, [&](const Channel* channel) { return !channels_by_relay.contains(channel->frame.peer); });
+    due_channels_.insert(due_channels_.end(), direct.begin(), direct.end());
+    channels.erase(direct.begin(), direct.end());
   }
   for (const auto& [relay, channels] : channels_by_relay) {
-    if (channels.size() == 1) {
-      due_channels_.push_back(channels.front());
+    if (channels.empty() || (channels.size() == 1 && !channels.front()->offered_relay)) {
+      due_channels_.insert(due_channels_.end(), channels.begin(), channels.end());
       continue;
     }
     // A frame that is held for the relay leaves now.
     Channel& relay_channel = get_channel(relay);
     std::erase(pending_channels_, &relay_channel);
     if (std::ranges::count(due_channels_, &relay_channel) == 0) due_channels_.push_back(&relay_channel);
-    for (Channel* channel : channels) {
-      const RelayHeader header{layout_.node_index, channel->frame.peer};
-      const std::size_t size = sizeof header + channel->size;
-      char* payload = relay_channel.append_header({get_control_key(Control::relay), size}, size);
-      std::memcpy(payload, &header, sizeof header);
-      std::memcpy(payload + sizeof header, channel->buffer.data(), channel->size);
-      ++channel->relayed_frame_count;
-      finish_frame(*channel, profiler_ != nullptr ? profiler_->get_time() : 0);
-    }
+    for (Channel* channel : channels) append_relayed_frame(relay_channel, *channel);
   }
+}
+
+void Outbox::append_relayed_frame(Channel& relay_channel, Channel& channel) {
+  const RelayHeader header{layout_.node_index, channel.frame.peer};
+  const std::size_t size = sizeof header + channel.size;
+  char* payload = relay_channel.append_header({get_control_key(Control::relay), size}, size);
+  std::memcpy(payload, &header, sizeof header);
+  std::memcpy(payload + sizeof header, channel.buffer.data(), channel.size);
+  ++channel.relayed_frame_count;
+  finish_frame(channel, profiler_ != nullptr ? profiler_->get_time() : 0);
 }
 
 void Outbox::append_mark_if_due(Channel& channel) const {
@@ -152,6 +173,7 @@ bool Outbox::send_in_place(std::uint32_t peer, MessageHeader header, absl::Funct
 
 void Outbox::send_frame(Channel& channel) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
+  channel.has_sent_directly = true;
   append_mark_if_due(channel);
   if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
     transport_.send(channel.frame.peer, channel.get_buffered_bytes());
@@ -169,6 +191,7 @@ void Outbox::finish_frame(Channel& channel, std::int64_t start_time) {
   channel.size = 0;
   channel.unflushed_part_bytes = 0;
   channel.is_pending = false;
+  if (std::exchange(channel.offered_relay, std::nullopt)) --offered_relay_count_;
 }
 
 bool Outbox::stream_channels(bool is_forced) {

@@ -45,6 +45,8 @@ class Outbox {
   [[nodiscard]] bool has_borrowed_payloads() const { return borrowed_count_ != 0; }
   void set_transfer_handler(TransferHandler& handler) { transfer_handler_ = &handler; }
 
+  /// The next frame to `peer` goes through `relay`, if that saves a connection to a peer that gets few frames.
+  void offer_relay(std::uint32_t peer, std::uint32_t relay);
   /// The next frame to `peer` carries the mark. Otherwise every 16th does.
   void request_mark(std::uint32_t peer) { get_channel(peer).frames_until_mark = 0; }
   void set_mark(StreamMark mark) { mark_ = mark; }
@@ -99,6 +101,8 @@ class Outbox {
     std::size_t unflushed_part_bytes = 0;
     std::size_t streamed_bytes = 0;  ///< Since `parts` was last empty.
     std::uint64_t relayed_frame_count = 0;
+    bool has_sent_directly = false;
+    std::optional<std::uint32_t> offered_relay;  ///< For the next frame.
 
     /// Returns the `payload_bytes` that follow the header in `buffer`.
     char* append_header(MessageHeader header, std::size_t payload_bytes) {
@@ -119,8 +123,11 @@ class Outbox {
   /// Moves the buffered bytes into a part.
   void seal_buffer(Channel& channel);
   void send_due_frames();
-  /// Moves the small frames among `due_channels_` into the frames of relays, which it adds to `due_channels_`.
-  void relay_small_frames();
+  /// Returns the relay of the due frame of `channel`, or its peer. `is_burst` says that many frames are due.
+  [[nodiscard]] std::uint32_t choose_next_hop(const Channel& channel, bool is_burst) const;
+  /// Moves frames of `due_channels_` into the frames of their relays, which it adds to `due_channels_`.
+  void relay_frames(bool is_burst);
+  void append_relayed_frame(Channel& relay_channel, Channel& channel);
   void append_mark_if_due(Channel& channel) const;
   void send_frame(Channel& channel);
   /// Empties the buffer, whose bytes have left since `start_time`.
@@ -141,6 +148,7 @@ class Outbox {
   std::vector<std::string_view> piece_;  ///< Scratch memory of send_piece().
   std::size_t queued_bytes_ = 0;
   std::size_t borrowed_count_ = 0;
+  std::size_t offered_relay_count_ = 0;
 };
 
 }  // namespace reprise

@@ -4,10 +4,12 @@
 #include <deque>
 #include <numeric>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "analysis/segments.hpp"
 #include "messaging/node_tree.hpp"
+#include "messaging/relay.hpp"
 #include "runtime/costly_frames.hpp"
 #include "runtime/ring.hpp"
 
@@ -148,6 +150,59 @@ TEST(Frames, ThatAProbeOvertakesOnTheirWayThroughARelayAreNoDivergence) {
                                          ring.fields[0][ring.tiles], node.create_id());
     node.observe_checksum();
   });
+}
+
+/// Records the nodes with which a node exchanges frames.
+class PeerRecorder final : public Transport {
+ public:
+  PeerRecorder(std::shared_ptr<Transport> transport, std::set<std::uint32_t>& peers)
+      : transport_(std::move(transport)), peers_(peers) {}
+
+  void send(std::uint32_t destination, std::string_view frame) override {
+    peers_.insert(destination);
+    transport_->send(destination, frame);
+  }
+  void poll(Duration timeout, const FrameHandler& handler) override {
+    transport_->poll(timeout, [&](std::uint32_t source, std::string_view frame) {
+      peers_.insert(source);
+      handler(source, frame);
+    });
+  }
+  void wake() override { transport_->wake(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
+
+ private:
+  std::shared_ptr<Transport> transport_;
+  std::set<std::uint32_t>& peers_;
+};
+
+constexpr std::uint32_t wide_node_count = 100;
+
+/// Returns the number of peers of node 0, on which `task_count` tasks read and write the tiles of all nodes.
+std::size_t count_peers_of_wide_tasks(std::size_t task_count) {
+  std::set<std::uint32_t> peers;
+  ClusterConfig config = create_static_config(wide_node_count);
+  config.options.stall_report_interval = std::chrono::minutes(10);  // A probe would connect to the awaited nodes.
+  config.configure_node = [&peers](NodeContext& context) {
+    if (context.options.node_index == 0) context.transport = std::make_shared<PeerRecorder>(context.transport, peers);
+  };
+  check_against_sequential(config, [task_count](Node& node) {
+    const Ring ring(node, wide_node_count, 2 * max_relayed_frame_bytes / sizeof(Word));
+    for (std::size_t task = 0; task < task_count; ++task) {
+      node.runtime.launch_index<update_tile>(wide_node_count, ring.fields[0][ring.tiles], node.create_id());
+      node.runtime.launch<update_tile>(ring.fields[0][ring.tiles.get_whole()], node.create_id());
+    }
+    node.observe_checksum();
+  });
+  return peers.size();
+}
+
+TEST(Frames, OfARareTaskOnAllTilesNeedFewConnections) {
+  EXPECT_LT(count_peers_of_wide_tasks(2), wide_node_count * 2 / 3);
+}
+
+TEST(Frames, OfAFrequentTaskOnAllTilesGetConnectionsOfTheirOwn) {
+  EXPECT_EQ(count_peers_of_wide_tasks(max_relayed_frames_before_connecting + 4), wide_node_count - 1);
 }
 
 /// Expects a tree rooted at node 0, and returns its depth.
