@@ -29,6 +29,8 @@ constexpr std::uint32_t max_retry_delay_exponent = 8;
 constexpr std::uint32_t max_failure_count = 5;
 /// For so long, a launcher that reaches none of its hosts may be the one that is cut off.
 constexpr Duration max_isolation_time = std::chrono::minutes(5);
+/// A cloud takes a machine up to 2 minutes after its notice. A new agent there would get tiles, and lose them.
+constexpr Duration terminated_restart_delay = std::chrono::seconds(150);
 constexpr int poll_timeout_ms = 100;
 
 /// Fewer hosts that start together get one srun each, which needs no connection back to the launcher.
@@ -54,6 +56,7 @@ struct RemoteNode {
   Duration retry_time{0};
   std::uint32_t failure_count = 0;  ///< Consecutive connections that failed or were short-lived.
   bool is_restart = false;
+  bool is_terminated = false;  ///< Its last agent has been drained after SIGTERM.
 };
 
 class RemoteLauncher final : public AgentPool {
@@ -183,7 +186,8 @@ class RemoteLauncher final : public AgentPool {
     const Duration now = get_time();
     // The nodes of a lost step become due within moments of each other, and should share the next one.
     const auto is_due = [&](NodeId id, Duration time) {
-      return !nodes_[id].connection && time >= nodes_[id].retry_time && !resizer_.is_drained(id);
+      const bool is_needed = nodes_[id].is_terminated && recorder_.is_waiting_for_nodes();
+      return !nodes_[id].connection && (time >= nodes_[id].retry_time || is_needed) && !resizer_.is_drained(id);
     };
     bool has_due_node = false;
     for (NodeId id = 0; id < nodes_.size(); ++id) has_due_node |= is_due(id, now);
@@ -312,6 +316,16 @@ class RemoteLauncher final : public AgentPool {
     if (resizer_.is_leaving(id)) {
       node.retry_time = get_time() + drained_restart_delay;
       return;
+    }
+    const cluster::RunStatus& status = recorder_.get_status();
+    // The status shows an earlier drain until the new agent has joined.
+    node.is_terminated =
+        configuration_time && get_time() - *configuration_time >= drained_restart_delay &&
+        std::ranges::count(status.leaving_nodes, id) + std::ranges::count(status.drained_nodes, id) != 0;
+    if (node.is_terminated) {
+      node.retry_time = get_time() + terminated_restart_delay;
+      return log(
+          fmt::format("starting {} again in {} s", describe(id), terminated_restart_delay / std::chrono::seconds(1)));
     }
     const bool was_stable = configuration_time && get_time() - *configuration_time >= stable_lifetime;
     node.failure_count = was_stable ? 1 : node.failure_count + 1;

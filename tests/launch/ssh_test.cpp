@@ -67,6 +67,26 @@ TEST_F(HostFile, ResizeAndDrainMoveTheRunToOtherHosts) {
   expect_no_run_processes();
 }
 
+TEST_F(HostFile, AMachineWithNoticeGetsNoNewAgentBeforeItIsTaken) {
+  const std::string report = directory / "report.json";
+  BackgroundCommand run(
+      create_command(concatenate(frequent_checkpoints, {"--report", report}), {step_program, "1000000"}));
+  wait_for_status(run_directory, has_checkpoint);
+  kill_agents("wave2", SIGTERM);
+  auto status = wait_for_status(run_directory, [](const auto& next) { return next["nodes"][1]["state"] == "drained"; });
+  for (int count = 0; count < 10; ++count) {
+    status = wait_for_status(run_directory, [&](const auto& next) {
+      return next["last_acknowledged_position"] > status["last_acknowledged_position"];
+    });
+  }
+  EXPECT_EQ(status["nodes"][1]["state"], "drained");
+  crash_host("wave2");
+  kill(run.get_pid(), SIGTERM);
+  const auto result = run.wait();
+  EXPECT_EQ(result.exit_status, 143) << result;
+  EXPECT_TRUE(nlohmann::json::parse(read_file(report))["recoveries"].empty()) << result;
+}
+
 TEST_F(HostFile, AReplacementWithTheSameNameAndANewAddressBecomesActive) {
   BackgroundCommand run(create_command(frequent_checkpoints, {step_program, "1000000"}));
   wait_for_status(run_directory, has_checkpoint);

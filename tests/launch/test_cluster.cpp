@@ -152,9 +152,9 @@ std::map<pid_t, std::string> ClusterTest::list_run_processes(const std::string& 
   return processes;
 }
 
-void ClusterTest::kill_agents(const std::string& host) const {
+void ClusterTest::kill_agents(const std::string& host, int signal_number) const {
   for (const auto& [pid, command_line] : list_run_processes(host)) {
-    if (command_line.starts_with(reprise)) kill(pid, SIGKILL);
+    if (command_line.starts_with(reprise)) kill(pid, signal_number);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <map>
 #include <memory>
 
@@ -32,7 +33,7 @@ class ClusterTest : public ::testing::Test {
   [[nodiscard]] std::filesystem::path get_disk(const std::string& host) const { return directory / "disks" / host; }
   /// The command lines of the agents, programs and etcd members on `host`, by process id on the login host.
   [[nodiscard]] std::map<pid_t, std::string> list_run_processes(const std::string& host) const;
-  void kill_agents(const std::string& host) const;
+  void kill_agents(const std::string& host, int signal_number = SIGKILL) const;
   void expect_no_run_processes() const;
 
   /// Returns once step_program has printed step 50, and so has something to checkpoint.
