@@ -29,6 +29,8 @@ struct BindingState {
   CallSiteCache call_sites{};
   std::map<const reprise_partition*, std::unique_ptr<ExportedPartition>> partitions{};
   std::vector<double> times{};
+  ForcingDescription forcing_description{};  ///< Of the last reprise_describe_forcing().
+  std::vector<reprise_forcing_axis> forcing_axes{};
   /// By call site, the sizes of the variables at the first reprise_register_loop_state().
   std::map<std::pair<const char*, std::uint32_t>, std::vector<std::size_t>> loop_state_lengths{};
 };

@@ -56,6 +56,14 @@ Attributes distribute_attributes(std::span<const reprise_attribute> attributes, 
   return store_attributes;
 }
 
+ForcingOptions convert_options(const reprise_forcing_options& given) {
+  ForcingOptions converted{.max_interval = given.max_interval, .first_index = given.first_index};
+  if (given.time_units != nullptr) converted.time_units = given.time_units;
+  if (given.calendar != nullptr) converted.calendar = given.calendar;
+  if (get_handle(given.indices) != Handle{}) converted.indices = {get_handle(given.indices)};
+  return converted;
+}
+
 }  // namespace
 
 void reprise_save_fields(const char* path, const reprise_named_field* fields, size_t field_count,
@@ -114,14 +122,27 @@ void reprise_load_forcing(const char* path, const reprise_named_field* fields, s
                           const reprise_partition* tiles, double time, const reprise_forcing_options* options) {
   call_runtime(__func__, [&](BindingState& state, CallSite site) {
     const reprise_forcing_options given = options != nullptr ? *options : reprise_forcing_options{};
-    ForcingOptions converted{.max_interval = given.max_interval, .first_index = given.first_index};
-    if (given.time_units != nullptr) converted.time_units = given.time_units;
-    if (given.calendar != nullptr) converted.calendar = given.calendar;
-    if (get_handle(given.indices) != Handle{}) converted.indices = {get_handle(given.indices)};
     std::vector<NamedField> named_fields = convert_fields(fields, field_count);
     if (!distribute_attributes({given.attributes, given.attribute_count}, named_fields).empty())
       throw UsageError("an attribute has no field_name");
-    state.runtime.load_forcing(check_text(path, "path"), named_fields, import_partition(tiles), time, converted, site);
+    state.runtime.load_forcing(check_text(path, "path"), named_fields, import_partition(tiles), time,
+                               convert_options(given), site);
+  });
+}
+
+reprise_forcing_description reprise_describe_forcing(const char* path, const char* variable,
+                                                     const reprise_forcing_options* options) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    const ForcingDescription& description = state.forcing_description = state.runtime.describe_forcing(
+        check_text(path, "path"), check_text(variable, "variable"),
+        convert_options(options != nullptr ? *options : reprise_forcing_options{}), site);
+    state.forcing_axes.clear();
+    for (const ForcingAxis& axis : description.axes) {
+      state.forcing_axes.push_back({axis.name.c_str(), axis.length,
+                                    axis.coordinates.empty() ? nullptr : axis.coordinates.data(), axis.units.c_str()});
+    }
+    return reprise_forcing_description{description.first_time, description.last_time, description.units.c_str(),
+                                       state.forcing_axes.data(), state.forcing_axes.size()};
   });
 }
 

@@ -75,6 +75,54 @@ subroutine reprise_load_forcing(path, fields, tiles, time, attributes, time_unit
   call c_load_forcing(path, fields, tiles%c_partition, time, attributes, units_text, calendar_text, max_interval, indices)
 end subroutine
 
+! Blocks, and returns the times and the coordinates that reprise_load_forcing finds for `variable`.
+function reprise_describe_forcing(path, variable, time_units, calendar) result(description)
+  character(*, c_char), intent(in) :: path, variable
+  character(*, c_char), intent(in), optional :: time_units, calendar
+  type(reprise_forcing_description) :: description
+  type(c_forcing_description) :: c_description
+  type(c_forcing_axis), pointer :: c_axes(:)
+  real(c_double), pointer :: coordinates(:)
+  character(256, c_char) :: units_text, calendar_text
+  integer :: axis
+  units_text = ''
+  calendar_text = ''
+  if (present(time_units)) units_text = time_units
+  if (present(calendar)) calendar_text = calendar
+  call c_describe_forcing(path, variable, units_text, calendar_text, c_description)
+  description%first_time = c_description%first_time
+  description%last_time = c_description%last_time
+  call copy_text(c_description%units, description%units)
+  allocate (description%axes(c_description%axis_count))
+  do axis = 1, size(description%axes)
+    call c_f_pointer(c_description%axes, c_axes, [c_description%axis_count])
+    associate (source => c_axes(size(c_axes) + 1 - axis), copy => description%axes(axis))
+      call copy_text(source%name, copy%name)
+      call copy_text(source%units, copy%units)
+      copy%length = source%length
+      if (c_associated(source%coordinates)) then
+        call c_f_pointer(source%coordinates, coordinates, [source%length])
+        allocate (copy%coordinates, source=coordinates)
+      else
+        allocate (copy%coordinates(0))
+      end if
+    end associate
+  end do
+end function
+
+! Assigns the null-terminated text at `address` to `text`.
+subroutine copy_text(address, text)
+  type(c_ptr), intent(in) :: address
+  character(*), intent(out) :: text
+  character(kind=c_char), pointer :: characters(:)
+  integer :: index
+  call c_f_pointer(address, characters, [c_strlen(address)])
+  text = ''
+  do index = 1, min(len(text), size(characters))
+    text(index:index) = characters(index)
+  end do
+end subroutine
+
 ! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.
 subroutine reprise_get_bounds(task, index, first, last)
   type(reprise_task), intent(in) :: task

@@ -152,6 +152,16 @@ void reprise_fortran_load_forcing(Descriptor path, Descriptor fields, const repr
   });
 }
 
+void reprise_fortran_describe_forcing(Descriptor path, Descriptor variable, Descriptor time_units, Descriptor calendar,
+                                      reprise_forcing_description* description) {
+  Converter converter;
+  reprise_forcing_options options{};
+  options.time_units = converter.convert_argument(time_units);
+  options.calendar = converter.convert_argument(calendar);
+  *description = reprise_describe_forcing(converter.convert_text(get_trimmed_text(*path)),
+                                          converter.convert_text(get_trimmed_text(*variable)), &options);
+}
+
 double reprise_fortran_load_attribute(Descriptor path, Descriptor name) {
   Converter converter;
   return reprise_load_attribute(converter.convert_text(get_trimmed_text(*path)),

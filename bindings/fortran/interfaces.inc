@@ -87,6 +87,13 @@ interface
     type(reprise_field), intent(in), optional :: indices
   end subroutine
 
+  subroutine c_describe_forcing(path, variable, time_units, calendar, description) &
+    bind(c, name='reprise_fortran_describe_forcing')
+    import
+    character(*, c_char), intent(in) :: path, variable, time_units, calendar
+    type(c_forcing_description), intent(out) :: description
+  end subroutine
+
   ! Blocks, and returns a numeric attribute of a Zarr store.
   real(c_double) function reprise_load_attribute(path, name) bind(c, name='reprise_fortran_load_attribute')
     import

@@ -19,7 +19,7 @@ module reprise
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
   public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
-  public :: reprise_append_fields, reprise_create_mean, reprise_add_to_mean, reprise_load_forcing
+  public :: reprise_append_fields, reprise_create_mean, reprise_add_to_mean, reprise_load_forcing, reprise_describe_forcing
   public :: reprise_task_procedure, reprise_define_task, reprise_define_splittable_task, reprise_launch
   public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
   public :: reprise_get_point, reprise_get_strip, reprise_get_staging_path, reprise_set_result, reprise_fail_task
@@ -111,6 +111,32 @@ module reprise
     real(c_double) :: number = 0
     character(1024) :: text = ''
     character(256) :: field_name = ''
+  end type
+
+  ! A dimension of a forcing variable, other than that of time.
+  type, public :: reprise_forcing_axis
+    character(256) :: name, units
+    integer(c_size_t) :: length
+    real(c_double), allocatable :: coordinates(:) ! Empty if the file has no variable of that name.
+  end type
+
+  ! A forcing variable, with the units and the axes of its first file. The first axis varies fastest.
+  type, public :: reprise_forcing_description
+    real(c_double) :: first_time, last_time
+    character(256) :: units
+    type(reprise_forcing_axis), allocatable :: axes(:)
+  end type
+
+  type, bind(c) :: c_forcing_axis
+    type(c_ptr) :: name
+    integer(c_size_t) :: length
+    type(c_ptr) :: coordinates, units
+  end type
+
+  type, bind(c) :: c_forcing_description
+    real(c_double) :: first_time, last_time
+    type(c_ptr) :: units, axes
+    integer(c_size_t) :: axis_count
   end type
 
   type, bind(c), public :: reprise_statistics

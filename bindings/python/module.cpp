@@ -279,6 +279,17 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
                  if (indices) options.indices = {indices->handle};
                  runtime.load_forcing(path, fields, tiles, time, options, site);
                }));
+  type.def(
+      "_describe_forcing", wrap_call<const std::string&, const std::string&, const std::string&,
+                                     const std::string&>([](Runtime& runtime, CallSite site, const std::string& path,
+                                                            const std::string& variable, const std::string& time_units,
+                                                            const std::string& calendar) {
+        const ForcingDescription description = runtime.describe_forcing(path, variable, {time_units, calendar}, site);
+        std::vector<std::tuple<std::string, std::size_t, std::vector<double>, std::string>> axes;
+        for (const auto& [name, length, coordinates, units] : description.axes)
+          axes.emplace_back(name, length, coordinates, units);
+        return std::tuple(description.first_time, description.last_time, description.units, axes);
+      }));
   type.def("_load_fields",
            wrap_call<const std::string&, Fields>([](Runtime& runtime, CallSite site, const auto&... arguments) {
              return runtime.load_fields(arguments..., site);

@@ -177,6 +177,22 @@ typedef struct reprise_forcing_options {
   size_t attribute_count;
 } reprise_forcing_options;
 
+/// A dimension of a forcing variable, other than that of time.
+typedef struct reprise_forcing_axis {
+  const char* name;
+  size_t length;
+  const double* coordinates;  ///< Null if the file has no variable of that name.
+  const char* units;          ///< Of the coordinates.
+} reprise_forcing_axis;
+
+/// A forcing variable, with the units and the axes of its first file.
+typedef struct reprise_forcing_description {
+  double first_time, last_time;
+  const char* units;
+  const reprise_forcing_axis* axes;  ///< The last varies fastest.
+  size_t axis_count;
+} reprise_forcing_description;
+
 typedef struct reprise_statistics {
   uint64_t tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count;
 } reprise_statistics;
@@ -244,6 +260,10 @@ void reprise_load_record(const char* path, const reprise_named_field* fields, si
 /// Zarr stores that the shell pattern `path` matches. The fields were created with `tiles`. `options` may be null.
 void reprise_load_forcing(const char* path, const reprise_named_field* fields, size_t field_count,
                           const reprise_partition* tiles, double time, const reprise_forcing_options* options);
+/// Blocks, and returns the times and the coordinates that reprise_load_forcing() finds for `variable`. `options` may be
+/// null. The pointers of the result are valid until the next call of this function.
+reprise_forcing_description reprise_describe_forcing(const char* path, const char* variable,
+                                                     const reprise_forcing_options* options);
 /// Blocks, and returns a numeric attribute of a Zarr store.
 double reprise_load_attribute(const char* path, const char* name);
 

@@ -43,6 +43,24 @@ class StoredField(NamedTuple):
     attributes: Attributes | None = None
 
 
+class ForcingAxis(NamedTuple):
+    """A dimension of a forcing variable. `coordinates` is empty if the file has no variable of its name."""
+
+    name: str
+    length: int
+    coordinates: NDArray[np.float64]
+    units: str
+
+
+class ForcingDescription(NamedTuple):
+    """A forcing variable, with the units and the axes of its first file. The last axis varies fastest."""
+
+    first_time: float
+    last_time: float
+    units: str
+    axes: list[ForcingAxis]
+
+
 def convert_attribute(key: str, value: Any) -> str | bytes | int | float:
     """Returns text, a 64-bit integer or a float. pybind11 would truncate any other number to an integer."""
     if hasattr(value, "__array__"):
@@ -265,6 +283,14 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         """
         self._load_forcing(os.fsencode(path), convert_fields(fields), tiles, time, time_units, calendar or "",
                            max_interval or 0, indices)
+
+    def describe_forcing(self, path: str | os.PathLike[str], variable: str, *, time_units: str = DEFAULT_TIME_UNITS,
+                         calendar: str | None = None) -> ForcingDescription:
+        """Blocks, and returns the times and the coordinates that load_forcing finds for `variable`."""
+        first_time, last_time, units, axes = self._describe_forcing(os.fsencode(path), variable, time_units,
+                                                                    calendar or "")
+        return ForcingDescription(first_time, last_time, units, [
+            ForcingAxis(name, length, np.array(values, float), text) for name, length, values, text in axes])
 
     def register_loop_state(self, counter: int | float, *variables: Any) -> tuple[Any, ...]:
         """Returns its arguments, or at the first call of a resume, their values in a later iteration."""
