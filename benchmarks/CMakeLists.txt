@@ -28,6 +28,7 @@ if(MPI_CXX_FOUND)
   target_link_libraries(reprise-bench-mpi PRIVATE bench_commands MPI::MPI_CXX)
 endif()
 
+add_subdirectory(data)
 add_subdirectory(ocean)
 
 add_executable(reprise-triad triad.cpp)

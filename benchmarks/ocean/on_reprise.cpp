@@ -6,6 +6,7 @@
 #include <deque>
 #include <reprise/reprise.hpp>
 
+#include "cells.hpp"
 #include "kernels.hpp"
 #include "options.hpp"
 
@@ -13,6 +14,7 @@ namespace ocean {
 namespace {
 
 constexpr std::size_t max_access_count = 11;
+constexpr const char* forcing_path = "forcing.zarr";
 
 /// The `user_data` of a task: constant, and equal on every node.
 struct TaskData {
@@ -76,6 +78,13 @@ class Simulation {
     }
   }
 
+  /// Every record has the initial stress, so the checksum stays that of MPI. The work does not depend on the values.
+  void write_forcing() {
+    const Index interval = options_.forcing_interval;
+    for (Index step = 0; step < options_.warmup_steps + options_.timed_steps + interval; step += interval)
+      runtime_.append_fields(forcing_path, list_forcing_fields(), static_cast<double>(step));
+  }
+
   void run_model() {
     // The first checkpoint also saves the constant fields. Later ones follow at the default interval.
     runtime_.wait(runtime_.request_checkpoint());
@@ -124,6 +133,7 @@ class Simulation {
       const FieldDescription& description = model_.fields[field];
       fields_.push_back(runtime_.create_field<double>(description.name, get_partition(field)));
       if (description.kind != FieldKind::constant && description.kind != FieldKind::prognostic) continue;
+      if (options_.writes_forcing != 0 && description.level_count != 1) continue;
       const std::array accesses{create_access(field, AccessMode::overwrite, false)};
       runtime_.launch_dynamic(
           define_task("initialize_" + description.name, run_initialization_task, {options_, nullptr, field}),
@@ -142,7 +152,13 @@ class Simulation {
     return {fields_[field].handle, subsets.handle, get_privilege(options_, mode)};
   }
 
+  std::vector<reprise::NamedField> list_forcing_fields() const {
+    return {{"stress_x", fields_[wind_stress_x]}, {"stress_y", fields_[wind_stress_y]}};
+  }
+
   void launch_step() {
+    if (options_.forcing_interval != 0)
+      runtime_.load_forcing(forcing_path, list_forcing_fields(), surface_grid_, static_cast<double>(step_));
     std::vector<reprise::DynamicAccess> accesses;
     for (const auto& [call, task] : kernel_tasks_) {
       const bool has_margin = call->margin != Extent{};
@@ -156,6 +172,9 @@ class Simulation {
       if (call->kernel.contributes_to_global_sum) global_sum_ = runtime_.reduce(reprise::Reduction::sum, sums);
     }
     for (const auto& [first, second] : model_.swapped_fields) std::swap(fields_[first], fields_[second]);
+    ++step_;
+    if (options_.history_interval != 0 && step_ % options_.history_interval == 0)
+      runtime_.append_fields("history.zarr", {{"temperature", fields_[temperature_now]}}, static_cast<double>(step_));
   }
 
   std::uint64_t collect_checksum() {
@@ -174,6 +193,7 @@ class Simulation {
   const Model& model_ = get_model();
   Options options_;
   std::size_t tile_count_;
+  Index step_ = 0;
   std::deque<TaskData> task_data_;  ///< Declared before `runtime_`, whose destructor waits for the tasks.
   reprise::Runtime runtime_;
   reprise::Partition surface_grid_, volume_grid_, work_grid_;
@@ -185,4 +205,8 @@ class Simulation {
 }  // namespace
 }  // namespace ocean
 
-int main(int argc, char** argv) { ocean::Simulation(ocean::parse_options(argc, argv)).run_model(); }
+int main(int argc, char** argv) {
+  const ocean::Options options = ocean::parse_options(argc, argv);
+  ocean::Simulation simulation(options);
+  options.writes_forcing != 0 ? simulation.write_forcing() : simulation.run_model();
+}

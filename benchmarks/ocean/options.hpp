@@ -16,9 +16,12 @@ struct Options {
   Index grid_x = 128, grid_y = 256;
   Index tile_x = 128, tile_y = 256;  ///< Columns of a Reprise tile or of an MPI subdomain.
   Index warmup_steps = 10, timed_steps = 30;
-  Index contiguous_rows = 0;  ///< 0: the axis order is (x, y, z), as in NEMO and ROMS. 1: it is (x, z, y).
-  Index huge_pages = 0;       ///< MPI only: request transparent huge pages.
-  Index declarations = 2;     ///< Reprise only. 1: declare write-discard. 2: with contiguous rows, also splittable.
+  Index contiguous_rows = 0;   ///< 0: the axis order is (x, y, z), as in NEMO and ROMS. 1: it is (x, z, y).
+  Index huge_pages = 0;        ///< MPI only: request transparent huge pages.
+  Index declarations = 2;      ///< Reprise only. 1: declare write-discard. 2: with contiguous rows, also splittable.
+  Index history_interval = 0;  ///< Reprise only: steps between the records of the temperature in history.zarr.
+  Index forcing_interval = 0;  ///< Reprise only: steps between the records of the wind stress in forcing.zarr.
+  Index writes_forcing = 0;    ///< Reprise only: write forcing.zarr for these options, and run no step.
 
   [[nodiscard]] GridSize get_grid() const { return {grid_x, grid_y}; }
   [[nodiscard]] Index get_tile_count() const { return (grid_x / tile_x) * (grid_y / tile_y); }
@@ -48,7 +51,10 @@ inline Options parse_options(int argc, char** argv) {
                                               {"timed_steps", &options.timed_steps},
                                               {"contiguous_rows", &options.contiguous_rows},
                                               {"huge_pages", &options.huge_pages},
-                                              {"declarations", &options.declarations}};
+                                              {"declarations", &options.declarations},
+                                              {"history_interval", &options.history_interval},
+                                              {"forcing_interval", &options.forcing_interval},
+                                              {"writes_forcing", &options.writes_forcing}};
   for (int index = 1; index < argc; ++index) {
     const std::string argument = argv[index];
     const std::size_t separator = argument.find('=');
@@ -63,6 +69,8 @@ inline Options parse_options(int argc, char** argv) {
     throw std::invalid_argument("tile_x and tile_y must be at least 2, and must divide grid_x and grid_y");
   }
   if (options.timed_steps < 1) throw std::invalid_argument("timed_steps must be at least 1");
+  if (options.writes_forcing != 0 && options.forcing_interval < 1)
+    throw std::invalid_argument("writes_forcing needs a forcing_interval of at least 1");
   return options;
 }
 

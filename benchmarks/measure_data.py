@@ -1,0 +1,229 @@
+#!/usr/bin/env python3
+"""Times histories, forcing and grids with land. Needs xarray and netCDF4. docs/benchmarks.md describes the groups."""
+
+import argparse
+import hashlib
+import json
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import xarray
+
+from harness import (Summary, create_mpi_command, divide_values, get_cpus, get_values, pin_command, print_header,
+                     print_row)
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
+
+
+@dataclass
+class Runner:
+    """Runs programs in the current directory, which is a temporary one."""
+    build_directory: Path
+    repeat_count: int
+    scale: float
+
+    def scale_count(self, count: int) -> int:
+        return max(1, round(count * self.scale))
+
+    def get_program(self, name: str) -> str:
+        return str(self.build_directory / "bin" / name)
+
+    def run_command(self, command: Sequence[str]) -> Summary:
+        environment = {**os.environ, "PYTHONPATH": str(next(self.build_directory.glob("lib/python3*/*-packages"), ""))}
+        start = time.monotonic()
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise SystemExit(f"{shlex.join(command)} exited with status {result.returncode}:\n{result.stderr}")
+        return {**json.loads((result.stdout or "{}").splitlines()[-1]), "wall_seconds": time.monotonic() - start}
+
+    def run_program(self, node_count: int, worker_count: int, command: str, options: str = "") -> Summary:
+        """Unless `options` has --resume, starts without a run directory and a history."""
+        for path in ("run", "history.zarr") if "--resume" not in options else ():
+            shutil.rmtree(path, ignore_errors=True)
+        program, *arguments = command.split()
+        launcher = [self.get_program("reprise"), "run", "--quiet", "--run-directory=run", f"--nodes={node_count}",
+                    f"--workers={worker_count}", *options.split(), "--", self.get_program(program)]
+        return self.run_command(pin_command(launcher + arguments, get_cpus(node_count * worker_count)))
+
+    def compare(self, measure: Callable[[str], Summary], keys: Sequence[str]) -> list[list[Summary]]:
+        """Measures every key in turn, `repeat_count` times. Returns the results of each key."""
+        rounds = [[measure(key) for key in keys] for _ in range(self.repeat_count)]
+        return [list(results) for results in zip(*rounds)]
+
+
+def check_equal(description: str, values: Sequence[str]) -> None:
+    if len({value.lower() for value in values}) != 1:
+        raise SystemExit(f"{description} differ: {', '.join(values)}")
+
+
+def check_checksums(*groups: Sequence[Summary]) -> None:
+    check_equal("the checksums", [summary["checksum"] for group in groups for summary in group])
+
+
+def hash_history() -> str:
+    digest = hashlib.sha256()
+    for path in sorted(Path("history.zarr").rglob("*")):
+        digest.update(os.fsencode(path) + (path.read_bytes() if path.is_file() else b""))
+    return digest.hexdigest()
+
+
+def divide_members(numerators: Sequence[Summary], denominators: Sequence[Summary], member: str) -> list[float]:
+    return divide_values(get_values(numerators, member), get_values(denominators, member))
+
+
+def write_lagoon_wind() -> None:
+    """Hourly for two days on a grid of 2 km, around the 4 and 3 m/s of the run without the file."""
+    hours, metres = np.arange(49.0), np.arange(-2000.0, 36000, 2000)
+    gusts = np.sin(np.add.outer(hours, np.add.outer(metres / 7000, metres / 5000))).astype("f4")
+    means = {"u10": 4, "v10": 3}
+    xarray.Dataset({name: (("time", "y", "x"), mean + gusts, {"units": "m s-1"}) for name, mean in means.items()},
+                   {"time": ("time", hours, {"units": "hours since 2024-03-01"}),
+                    **{name: (name, metres, {"units": "m"}) for name in "yx"}}).to_netcdf("wind.nc")
+
+
+def write_forcing(side_length: int, step_count: int, record_interval: int) -> None:
+    """For the programs of data/records.cpp."""
+    seconds = np.arange(0.0, step_count + record_interval, record_interval)
+    cells = np.arange(side_length)
+    wind = np.sin(np.add.outer(seconds / 300, np.add.outer(cells / 70, cells / 50))).astype("f4")
+    xarray.Dataset({"wind": (("time", "y", "x"), wind)},
+                   {"time": ("time", seconds, {"units": "seconds since 1970-01-01"})}).to_netcdf("forcing.nc")
+
+
+def measure_coastal(runner: Runner) -> None:
+    write_lagoon_wind()
+    command = f"coastal --refine 4 --tiles 328 --steps {runner.scale_count(3000)}"
+
+    def run_coastal(arguments: str, node_count: int = 16, worker_count: int = 1) -> Summary:
+        return {**runner.run_program(node_count, worker_count, f"{command} {arguments}"), "history": hash_history()}
+
+    history_arguments, wind_arguments = "--history history.zarr --snapshot-interval 100", "--wind-field wind.nc"
+    plain, history, wind = runner.compare(run_coastal, ["", history_arguments, wind_arguments])
+    check_checksums(plain, history)
+    check_equal("the histories", [summary["history"] for summary in history])
+    check_checksums(wind, [run_coastal(wind_arguments, 1, 16)])
+    print_row("`coastal` on 16 nodes: steps/s", get_values(plain, "steps_per_second"))
+    print_row("With a record every 100 steps, over that", divide_members(history, plain, "steps_per_second"), ">= 0.9")
+    print_row("With an hourly gridded wind, over that", divide_members(wind, plain, "steps_per_second"), ">= 0.97")
+
+
+def measure_long_history(runner: Runner) -> None:
+    record_count, added_count = runner.scale_count(10000), runner.scale_count(500)
+    write_forcing(8, 2 * record_count + 10 * added_count * runner.repeat_count + 100, 1000)
+    for location in ("shared", "coordinator"):
+        counts = {"short": 0, "long": 0}
+
+        def extend_run(name: str, count: int) -> Summary:
+            os.chdir(name)
+            options = f"--output-location={location} {'--resume' if counts[name] != 0 else ''}"
+            counts[name] += count
+            summary = runner.run_program(2, 1, f"records-cpp {counts[name]} 1 2", options)
+            with xarray.open_zarr("history.zarr", decode_times=False) as history:
+                if not np.array_equal(history.time, np.arange(counts[name]) + 1):
+                    raise SystemExit(f"the history does not have the times from 1 to {counts[name]}")
+            summary["bytes"] = sum(path.stat().st_size for path in Path("run").rglob("*.pack"))
+            os.chdir("..")
+            return summary
+
+        def measure_extensions(name: str) -> Summary:
+            if name == "short" or counts[name] == 0:
+                counts[name] = 0
+                extend_run(name, 10 if name == "short" else record_count)
+            resumed = extend_run(name, 1)
+            seconds = extend_run(name, added_count + 1)["wall_seconds"] - resumed["wall_seconds"]
+            return {**resumed, "append_ms": 1000 * seconds / added_count}
+
+        for name in counts:
+            os.makedirs(name, exist_ok=True)
+            shutil.copy("forcing.nc", name)
+        short, long = runner.compare(measure_extensions, list(counts))
+        for member, title in (("append_ms", "append, ms"), ("wall_seconds", "resume, s"), ("bytes", "packs, bytes")):
+            print_row(f"{location}: {title} at record 10", get_values(short, member))
+            print_row(f"At record {record_count:,}, over that", divide_members(long, short, member), "<= 1.2")
+
+
+def measure_land(runner: Runner) -> None:
+    full, masked = runner.compare(lambda mode: runner.run_program(4, 1, f"land-grid {mode} {runner.scale_count(1000)}"),
+                                  ["full", "masked"])
+    check_checksums(full, masked)
+    print_row("The full grid on 4 nodes: seconds", get_values(full, "seconds"))
+    print_row("Without its land: tiles, over those of the full grid", divide_members(masked, full, "tiles"))
+    print_row("Time, over that of the full grid", divide_members(masked, full, "seconds"), "<= 0.3")
+
+
+def measure_languages(runner: Runner) -> None:
+    programs = {"C++": "records-cpp", "C": "records-c", "Fortran": "records-fortran",
+                "Python": f"{sys.executable} {SOURCE_DIRECTORY}/data/records.py"}
+    for side_length, step_count, record_interval, tile_count in ((16, 100000, 1000, 4), (2048, 1000, 50, 64)):
+        step_count = runner.scale_count(step_count)
+        write_forcing(side_length, step_count, record_interval)
+
+        def run_language(language: str) -> Summary:
+            summary = runner.run_program(4, 1, f"{programs[language]} {step_count} {record_interval} {tile_count}")
+            return {**summary, "history": hash_history()}
+
+        results = runner.compare(run_language, list(programs))
+        check_checksums(*results)
+        check_equal("the histories", [summary["history"] for summaries in results for summary in summaries])
+        for language, summaries in zip(programs, results):
+            print_row(f"{language}, {side_length} cells a side: ms for a step",
+                      get_values(summaries, "wall_seconds", 1000 / step_count))
+
+
+def measure_ocean(runner: Runner) -> None:
+    grid = "grid_x=512 grid_y=1024 tile_x=128 contiguous_rows=1 warmup_steps=4"
+    data_arguments = "forcing_interval=12 history_interval=50"
+    step_count = runner.scale_count(2500)
+
+    def run_ocean(arguments: str, options: str = "") -> Summary:
+        return runner.run_program(2, 8, f"ocean {grid} tile_y=64 timed_steps={step_count} {arguments}", options)
+
+    def run_version(version: str) -> Summary:
+        if version != "MPI":
+            return run_ocean(data_arguments)
+        command = [runner.get_program("ocean-mpi"), *grid.split(), "tile_y=256", "timed_steps=30"]
+        return runner.run_command(create_mpi_command(command, 16, 16))
+
+    shutil.rmtree("forcing.zarr", ignore_errors=True)
+    run_ocean(f"{data_arguments} writes_forcing=1", "--checkpoint-interval=0")
+    mpi, reprise = runner.compare(run_version, ["MPI", "Reprise"])
+    # MPI would take too long for all steps.
+    check_checksums(mpi, [run_ocean(f"{data_arguments} timed_steps=30")])
+    plain = run_ocean("", "--checkpoint-interval=0")
+    check_checksums(reprise, [plain])
+    print_row("`ocean` on plain MPI: ms for a step", get_values(mpi, "step_ms"))
+    print_row("On 2 nodes of 8 workers, one run without checkpoints and files", get_values([plain], "step_ms"))
+    print_row("With checkpoints, forcing and a history", get_values(reprise, "step_ms"))
+    print_row("That rate over MPI's", divide_members(mpi, reprise, "step_ms"), ">= 2.0")
+
+
+GROUPS = {"coastal": measure_coastal, "long-history": measure_long_history, "land": measure_land,
+          "languages": measure_languages, "ocean": measure_ocean}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build-directory", type=Path, default=SOURCE_DIRECTORY.parent / "build")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the step counts")
+    parser.add_argument("groups", nargs="+", choices=GROUPS)
+    options = parser.parse_args()
+    runner = Runner(options.build_directory.resolve(), options.repeats, options.scale)
+    print_header()
+    for group in options.groups:
+        with tempfile.TemporaryDirectory(dir=runner.build_directory) as directory:
+            os.chdir(directory)
+            GROUPS[group](runner)
+
+
+if __name__ == "__main__":
+    main()
