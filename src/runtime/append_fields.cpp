@@ -1,5 +1,5 @@
 // A record is a single index launch, which has no record index: node 0 finds that from the time. So the stream depends
-// on no state that a jump of the loop would lose. Each point stages at most one chunk of each array, and
+// on no state that a jump of the loop would lose. Each point stages the chunks that RecordPoints gives it, and
 // point 0 also the metadata and the time. See journal/history-design.md.
 #include <fmt/format.h>
 
@@ -12,7 +12,7 @@
 #include "checkpoint/format.hpp"
 #include "encoding/cf_time.hpp"
 #include "history/history_store.hpp"
-#include "runtime/store_layout.hpp"
+#include "runtime/record_points.hpp"
 #include "runtime/time_means.hpp"
 #include "zarr/chunk_writer.hpp"
 
@@ -25,9 +25,10 @@ struct AppendedArray : zarr::Array {
   bool is_mean = false;
   std::string missing_marker{};  ///< The _FillValue of a mean, in double precision.
   std::string cell_mask{};       ///< Encoded, or empty if the field has every cell.
+  PointRange points{};
   static auto get_fields(auto& self) {
     return std::tie(self.name, self.data_type, self.shape, self.chunk_shape, self.is_constant, self.is_narrowed,
-                    self.is_mean, self.missing_marker, self.cell_mask);
+                    self.is_mean, self.missing_marker, self.cell_mask, self.points.first, self.points.count);
   }
 };
 
@@ -64,16 +65,19 @@ constexpr std::size_t record_chunk_bytes = std::size_t{4} << 20;
 constexpr std::size_t times_per_chunk = 4096;
 constexpr const char* bounds_name = "time_bounds";
 
+/// View 0 only places the point. One view for each array follows, and then the duration of each mean.
+constexpr std::size_t first_array_view = 1;
+constexpr std::size_t max_field_count = detail::max_access_count - first_array_view;
+
 template <class T>
 std::span<const T> get_values(const TaskContext& context, std::size_t index) {
   return {static_cast<const T*>(context.views[index].data),
           context.views[index].size * context.access_types[index].element.size / sizeof(T)};
 }
 
-/// The views after those of the arrays are the durations of the means.
 double read_common_duration(const TaskContext& context, std::size_t array_count) {
-  const double duration = get_values<double>(context, array_count).front();
-  for (std::size_t index = array_count; index < context.views.size(); ++index) {
+  const double duration = get_values<double>(context, first_array_view + array_count).front();
+  for (std::size_t index = first_array_view + array_count; index < context.views.size(); ++index) {
     const double other_duration = get_values<double>(context, index).front();
     if (other_duration != duration) {
       throw Error(fmt::format("the means of one record must cover the same duration, but have {} and {}", duration,
@@ -83,12 +87,11 @@ double read_common_duration(const TaskContext& context, std::size_t array_count)
   return duration;
 }
 
-/// Returns the elements of view `index` as its array stores them.
-std::string convert_elements(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t index) {
-  const storage::AppendedArray& array = arguments.arrays[index];
-  if (!array.is_mean && !array.is_narrowed) return std::string(view_elements(get_values<char>(context, index)));
+/// Returns the elements of view `index`, which are a mean or have double precision, as `array` stores them.
+std::string convert_elements(const TaskContext& context, std::size_t index, const storage::AppendedArray& array,
+                             std::size_t array_count) {
   std::string bytes(get_values<double>(context, index).size() * array.get_scalar_size(), '\0');
-  const double duration = array.is_mean ? read_common_duration(context, arguments.arrays.size()) : 1;
+  const double duration = array.is_mean ? read_common_duration(context, array_count) : 1;
   const double marker =
       array.missing_marker.empty() ? std::nan("") : detail::load_value<double>(array.missing_marker.data());
   char* destination = bytes.data();
@@ -101,6 +104,22 @@ std::string convert_elements(const TaskContext& context, const storage::AppendAr
     destination += array.is_narrowed ? sizeof(float) : sizeof(double);
   }
   return bytes;
+}
+
+std::string encode_chunk(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t array_index,
+                         std::size_t chunk) {
+  const storage::AppendedArray& array = arguments.arrays[array_index];
+  const std::size_t index = first_array_view + array_index;
+  std::string buffer;
+  std::string_view bytes = view_elements(get_values<char>(context, index));
+  if (array.is_mean || array.is_narrowed)
+    bytes = buffer = convert_elements(context, index, array, arguments.arrays.size());
+  const std::size_t element_size = context.access_types[index].element.size / (array.is_narrowed ? 2 : 1);
+  if (!array.cell_mask.empty())
+    bytes = buffer = expand_masked_chunk(array, chunk, array.cell_mask, bytes, element_size);
+  if (bytes.size() != array.get_chunk_bytes())
+    bytes = buffer = std::string(bytes).append(array.get_chunk_bytes() - bytes.size(), '\0');
+  return zarr::compress_chunk(bytes, array.get_scalar_size());
 }
 
 void stage_record_part(const TaskContext& context) {
@@ -120,23 +139,19 @@ void stage_record_part(const TaskContext& context) {
   if (context.point == 0) {
     add_file(history::metadata_name, arguments.metadata, false);
     add_file(fmt::format("{}/0", history::time_name), std::string(view_bytes(time)), true);
-    if (context.views.size() != arguments.arrays.size()) {
+    if (context.views.size() > first_array_view + arguments.arrays.size()) {
       const std::array bounds{time - read_common_duration(context, arguments.arrays.size()), time};
       add_file(fmt::format("{}/0.0", bounds_name), std::string(view_bytes(bounds)), true);
     }
   }
   for (std::size_t index = 0; index < arguments.arrays.size(); ++index) {
     storage::AppendedArray array = arguments.arrays[index];
-    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, arguments.point_count);
+    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, array.points);
     if (!chunk) continue;
     if (!array.is_constant) array.record.emplace();
     const std::string name = array.get_chunk_name(*chunk);
     if (array.is_constant && !constants.try_add_chunk(context.record->get_output_path(), name, time)) continue;
-    std::string bytes = convert_elements(context, arguments, index);
-    const std::size_t element_size = context.access_types[index].element.size / (array.is_narrowed ? 2 : 1);
-    if (!array.cell_mask.empty()) bytes = expand_masked_chunk(array, *chunk, array.cell_mask, bytes, element_size);
-    bytes.resize(array.get_chunk_bytes());
-    add_file(name, zarr::compress_chunk(bytes, array.get_scalar_size()), !array.is_constant);
+    add_file(name, encode_chunk(context, arguments, index, *chunk), !array.is_constant);
   }
 }
 
@@ -184,6 +199,30 @@ std::string format_record_metadata(std::span<const storage::AppendedArray> array
   return zarr::format_metadata(store).at(history::metadata_name);
 }
 
+/// Sets the points in `arguments`, and returns the accesses before those of the durations. The first `variable_count`
+/// of `fields` are not constant.
+ChunkAccesses assign_chunks(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
+                            std::size_t variable_count, storage::AppendArguments& arguments, CallSite site) {
+  const std::vector<zarr::Array> arrays(arguments.arrays.begin(), arguments.arrays.end());
+  RecordPoints points;
+  // Most records stage no constant, so the other arrays are spread over all nodes by themselves.
+  points.add_arrays(std::span(arrays).first(variable_count), record_chunk_bytes / 2);
+  points.add_arrays(std::span(arrays).subspan(variable_count), record_chunk_bytes / 2);
+  arguments.point_count = points.get_point_count();
+  for (std::size_t index = 0; index < arrays.size(); ++index)
+    arguments.arrays[index].points = points.get_ranges()[index];
+  ChunkAccesses chunks =
+      create_chunk_accesses(runtime, frontend, fields, arrays, points.get_ranges(), arguments.point_count, site);
+  if (fields.empty()) return chunks;
+  const auto count_elements = [&](const NamedField& field) {
+    return frontend.registry.get_field(frontend.registry.find_field_key(field.field)).offsets.back();
+  };
+  const NamedField& largest = *std::ranges::max_element(fields, {}, count_elements);
+  chunks.lists.push_back(points.create_placement_list(runtime, frontend, count_elements(largest), site));
+  chunks.accesses.insert(chunks.accesses.begin(), {largest.field, chunks.lists.back().handle, Privilege::read});
+  return chunks;
+}
+
 }  // namespace
 
 void Runtime::append_fields(std::string_view path, const std::vector<NamedField>& named_fields, double time,
@@ -203,17 +242,15 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
       const auto& array = arguments.arrays.emplace_back(
           describe_appended_array(*frontend_, field, is_constant, options.is_single_precision));
       if (array.is_mean) means.push_back(field.field);
-      arguments.point_count = std::max(arguments.point_count, array.get_chunk_count());
     }
-    if (fields.size() + means.size() > detail::max_access_count) {
+    if (fields.size() + means.size() > max_field_count) {
       throw Error(fmt::format("{} fields, of which {} are means that count twice, exceed the limit of {}",
-                              fields.size(), means.size(), detail::max_access_count));
+                              fields.size(), means.size(), max_field_count));
     }
     arguments.metadata = format_record_metadata(arguments.arrays, options);
   });
 
-  const std::vector<zarr::Array> arrays(arguments.arrays.begin(), arguments.arrays.end());
-  ChunkAccesses chunks = create_chunk_accesses(*this, *frontend_, fields, arrays, arguments.point_count, site);
+  ChunkAccesses chunks = assign_chunks(*this, *frontend_, fields, named_fields.size(), arguments, site);
   const Subset duration = create_range(0, 1, site);
   for (const Handle mean : means)
     chunks.accesses.push_back(

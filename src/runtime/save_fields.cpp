@@ -43,7 +43,7 @@ void list_files(const TaskContext& context, std::string_view encoded_arguments) 
   }
   for (std::size_t index = 0; index < context.views.size(); ++index) {
     const storage::SavedArray& array = arguments->arrays[index];
-    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, part.point_count);
+    const std::optional<std::size_t> chunk = find_point_chunk(array, context.point, {0, part.point_count});
     if (!chunk) continue;
     const std::size_t element_size = context.access_types[index].element.size;
     std::string_view bytes(static_cast<const char*>(context.views[index].data),
@@ -119,8 +119,9 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     frontend_->call_backend([](Backend& backend) { backend.wait_for_checkpoint(); });
   }
 
+  const std::vector ranges(fields.size(), PointRange{0, arguments.point_count});
   const auto [accesses, lists] =
-      create_chunk_accesses(*this, *frontend_, fields, store.arrays, arguments.point_count, site);
+      create_chunk_accesses(*this, *frontend_, fields, store.arrays, ranges, arguments.point_count, site);
   std::string encoded_arguments = storage::encode(arguments);
   // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out.
   std::shared_ptr<const std::string> closure;

@@ -9,22 +9,27 @@
 namespace reprise {
 namespace {
 
-/// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
-SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const NamedField& field,
-                             const zarr::Array& array, std::size_t point_count, CallSite site) {
+/// Returns the empty subset, and then that of each chunk.
+std::vector<Subset> create_chunk_subsets(detail::Frontend& frontend, const NamedField& field,
+                                         const zarr::Array& array) {
   std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
-  std::vector<Subset> members(point_count, subsets.front());
   const ElementOrder order(frontend, field);
-  const std::size_t chunk_count = array.get_chunk_count();
   const std::size_t length = array.get_chunk_length();
-  for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
+  for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
     const ElementRange elements{chunk * length, std::min((chunk + 1) * length, array.get_element_count())};
     subsets.push_back(register_subset(frontend, order.find_field_elements({&elements, 1})));
-    members[chunk * point_count / chunk_count] = subsets.back();
   }
-  const SubsetList list = runtime.create_subset_list(members, site);
-  for (const Subset subset : subsets) runtime.destroy(subset, site);
-  return list;
+  return subsets;
+}
+
+/// Spreads the chunks evenly over `range`, so that fields of different sizes have a point's chunks on one node.
+SubsetList create_chunk_list(Runtime& runtime, std::span<const Subset> subsets, PointRange range,
+                             std::size_t point_count, CallSite site) {
+  std::vector<Subset> members(point_count, subsets.front());
+  const std::size_t chunk_count = subsets.size() - 1;
+  for (std::size_t chunk = 0; chunk < chunk_count; ++chunk)
+    members[range.first + chunk * range.count / chunk_count] = subsets[chunk + 1];
+  return runtime.create_subset_list(members, site);
 }
 
 }  // namespace
@@ -148,16 +153,23 @@ zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField 
 }
 
 ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
-                                    std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site) {
+                                    std::span<const zarr::Array> arrays, std::span<const PointRange> ranges,
+                                    std::size_t point_count, CallSite site) {
   const auto get_layout = [&](std::size_t index) {
     return std::tuple(arrays[index].get_element_count(), arrays[index].get_chunk_length(),
                       find_masked_grid(frontend, fields[index].field));
   };
   ChunkAccesses chunks;
-  for (std::size_t index = 0; index < fields.size(); ++index) {
-    if (index == 0 || get_layout(index) != get_layout(index - 1) || fields[index].order != fields[index - 1].order)
-      chunks.lists.push_back(create_chunk_list(runtime, frontend, fields[index], arrays[index], point_count, site));
-    chunks.accesses.push_back({fields[index].field, chunks.lists.back().handle, Privilege::read});
+  for (std::size_t first = 0, index = 0; first < fields.size(); first = index) {
+    const std::vector<Subset> subsets = create_chunk_subsets(frontend, fields[first], arrays[first]);
+    for (;
+         index < fields.size() && get_layout(index) == get_layout(first) && fields[index].order == fields[first].order;
+         ++index) {
+      if (index == first || ranges[index] != ranges[index - 1])
+        chunks.lists.push_back(create_chunk_list(runtime, subsets, ranges[index], point_count, site));
+      chunks.accesses.push_back({fields[index].field, chunks.lists.back().handle, Privilege::read});
+    }
+    for (const Subset subset : subsets) runtime.destroy(subset, site);
   }
   return chunks;
 }

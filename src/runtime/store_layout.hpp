@@ -50,16 +50,25 @@ struct ChunkAccesses {
   std::vector<SubsetList> lists;  ///< The caller destroys them.
 };
 
-/// No array may have more than `point_count` chunks.
+/// The points that read the chunks of one array, which has at most `count` chunks.
+struct PointRange {
+  std::size_t first = 0;
+  std::size_t count = 1;
+  bool operator==(const PointRange&) const = default;
+};
+
+/// `ranges` has an entry for each array.
 ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
-                                    std::span<const zarr::Array> arrays, std::size_t point_count, CallSite site);
+                                    std::span<const zarr::Array> arrays, std::span<const PointRange> ranges,
+                                    std::size_t point_count, CallSite site);
 
 /// The chunk of `array` that `point` of such a launch reads, if it reads one.
-inline std::optional<std::size_t> find_point_chunk(const zarr::Array& array, std::size_t point,
-                                                   std::size_t point_count) {
+inline std::optional<std::size_t> find_point_chunk(const zarr::Array& array, std::size_t point, PointRange range) {
+  if (point < range.first) return std::nullopt;
   const std::size_t chunk_count = array.get_chunk_count();
-  const std::size_t chunk = zarr::divide_rounding_up(point * chunk_count, point_count);
-  return chunk < chunk_count && chunk * point_count / chunk_count == point ? std::optional(chunk) : std::nullopt;
+  const std::size_t chunk = zarr::divide_rounding_up((point - range.first) * chunk_count, range.count);
+  const bool is_read = chunk < chunk_count && range.first + chunk * range.count / chunk_count == point;
+  return is_read ? std::optional(chunk) : std::nullopt;
 }
 
 /// Maps the elements of an array to those of its field, which must outlive this.
