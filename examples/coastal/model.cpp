@@ -84,13 +84,13 @@ void Model::advance_step() {
   const io::ForcingRecord record = io::evaluate_record(options_.forcing, get_time());
   const double duration = solver_.choose_step_duration(step_, record.elevation, record.discharges);
   const Forcing forcing = io::evaluate_forcing(options_.forcing, get_time(), duration);
-  const double start_time = get_time();
+  if (wind_field_) wind_field_->load_wind(get_time());
   mesh::update_wet_tiles(runtime_, mesh_.fields, get_flow().flow);
   solver_.advance_step(duration, forcing, record.discharges, [this] {
     if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
   });
   // Here, the flow needs no further exchange of halos.
-  if (wind_field_) wind_field_->accelerate_flow(get_flow().flow, start_time, duration);
+  if (wind_field_) wind_field_->accelerate_flow(get_flow().flow, duration);
   tracers_.advance_step(get_flow());
   ++step_;
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
@@ -101,13 +101,14 @@ void Model::advance_step() {
 
 void Model::write_final_outputs() {
   if (step_ == first_step_ || step_ % options_.snapshot_interval != 0) write_snapshot();
+  if (history_writer_) history_writer_->destroy_fields();
   diagnostics_.complete_samples(0);
   diagnostics_.write_series(step_);
   if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
 }
 
 void Model::write_snapshot() {
-  if (history_writer_) history_writer_(options_.history_path, get_flow(), get_masses());
+  if (history_writer_) history_writer_->append_snapshot(options_.history_path, get_flow(), get_masses());
   if (!snapshot_writer_) return;
   snapshot_writer_(options_.output_directory / fmt::format("snapshot_{:07}", step_), get_flow(), get_masses());
 }

@@ -67,7 +67,7 @@ class Model {
   std::optional<state::LoadedRun> loaded_run_;  ///< During construction.
   double start_date_;
   io::SnapshotWriter snapshot_writer_;  ///< Empty without an output directory.
-  io::SnapshotWriter history_writer_;
+  std::optional<io::HistoryWriter> history_writer_;
   std::optional<io::WindField> wind_field_;
   diagnostics::Diagnostics diagnostics_;
   reprise::Access<state::ProgressRecord> progress_;

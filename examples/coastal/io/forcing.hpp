@@ -49,10 +49,11 @@ std::vector<ForcingRecord> create_surge_records();
 double compute_sine(double angle);
 
 /// The wind stress over the water's density is this times the wind.
-inline double compute_stress_factor(double wind_x, double wind_y) {
-  constexpr double air_to_water_density_ratio = 1.225 / 1025;
-  const double wind_speed = std::sqrt(wind_x * wind_x + wind_y * wind_y);
-  const double drag_coefficient = std::min(0.75e-3 + 0.067e-3 * wind_speed, 3.5e-3);  // Garratt (1977), capped.
+template <class T>
+T compute_stress_factor(T wind_x, T wind_y) {
+  constexpr T air_to_water_density_ratio = 1.225 / 1025;
+  const T wind_speed = std::sqrt(wind_x * wind_x + wind_y * wind_y);
+  const T drag_coefficient = std::min(T(0.75e-3) + T(0.067e-3) * wind_speed, T(3.5e-3));  // Garratt (1977), capped.
   return air_to_water_density_ratio * drag_coefficient * wind_speed;
 }
 

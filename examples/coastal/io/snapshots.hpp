@@ -23,8 +23,13 @@ using SnapshotWriter =
 SnapshotWriter create_snapshot_writer(reprise::Runtime& runtime, const MeshFields& mesh, SnapshotFormat format,
                                       double start_date);
 
-/// Appends each snapshot to the one store whose path is the stem. Blocks as create_zarr_writer() does.
-SnapshotWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date);
+/// Appends each snapshot to the one store whose path is the stem. Blocks as create_zarr_writer() does. The arrays of
+/// the mesh are fields from the first snapshot on, until a call of `destroy_fields`.
+struct HistoryWriter {
+  SnapshotWriter append_snapshot;
+  std::function<void()> destroy_fields;
+};
+HistoryWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date);
 
 /// Writes STEM.nc or, for each of several stripes of tiles, the complete UGRID file STEM_STRIPE.nc.
 SnapshotWriter create_netcdf_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units);

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
+#include <limits>
 #include <map>
 #include <regex>
 
 #include "common/record_reader.hpp"
+#include "common/vectorize.hpp"
 #include "io/dates.hpp"
 #include "io/forcing.hpp"
 #include "io/ugrid.hpp"
@@ -22,7 +25,7 @@ using reprise::Write;
 constexpr const char* eastward_name = "u10";
 constexpr const char* northward_name = "v10";
 /// The stress acts on at least this depth, since a step's friction would not hold back a film of water.
-constexpr double minimum_driven_depth = 0.25;
+constexpr float minimum_driven_depth = 0.25;
 
 /// How the coordinates of an axis, which are sorted for a search, lie in a record.
 struct WindAxis {
@@ -50,65 +53,132 @@ std::pair<std::int64_t, float> find_interval(std::span<const double> coordinates
 }
 
 /// Returns the index in a record of each point of the tile.
-std::vector<std::int64_t> locate_cells(Write<WindStencil> stencils, Read<Location> nodes, Read<std::uint32_t> origins,
-                                       Read<CornerIndices> patch_corners, std::span<const double> x_coordinates,
-                                       std::span<const double> y_coordinates, const std::array<WindAxis, 2>& axes) {
+std::vector<std::int64_t> locate_cells(Write<WindBlock> stencils, Read<Cell> cells, Read<Location> nodes,
+                                       Read<std::uint32_t> origins, Read<CornerIndices> patch_corners,
+                                       std::span<const double> x_coordinates, std::span<const double> y_coordinates,
+                                       const std::array<WindAxis, 2>& axes) {
   const MergedNodes merged = merge_nodes(nodes);
-  std::vector<FaceNodes> faces(stencils.size());
+  std::vector<FaceNodes> faces(origins.size());
   compute_face_nodes(merged, 0, patch_corners, origins, faces);
   std::map<std::pair<std::int64_t, std::int64_t>, std::uint32_t> first_corners;
   std::vector<std::int64_t> indices;
-  for (std::size_t cell = 0; cell < faces.size(); ++cell) {
+  for (std::size_t cell = 0; cell < stencils.size() * block_size; ++cell) {
+    const FaceNodes& face = faces[std::min(cell, faces.size() - 1)];
     const auto compute_mean = [&](const std::vector<double>& values) {
-      return (values[faces[cell][0]] + values[faces[cell][1]] + values[faces[cell][2]]) / 3;
+      return (values[face[0]] + values[face[1]] + values[face[2]]) / 3;
     };
     const auto [x, x_weight] = find_interval(x_coordinates, axes[0], compute_mean(merged.x));
     const auto [y, y_weight] = find_interval(y_coordinates, axes[1], compute_mean(merged.y));
     const auto [entry, is_new] = first_corners.try_emplace({x, y}, indices.size());
     for (int corner = 0; corner < 4 && is_new; ++corner)
       indices.push_back(axes[0].get_offset(x + corner % 2) + axes[1].get_offset(y + corner / 2));
-    stencils[cell] = {entry->second, x_weight, y_weight};
+    WindBlock& block = stencils[cell / block_size];
+    block.first_corners[cell % block_size] = entry->second;
+    block.beds[cell % block_size] = cells[std::min(cell, faces.size() - 1)].bed;
+    block.x_weights[cell % block_size] = x_weight;
+    block.y_weights[cell % block_size] = y_weight;
+    if (cell % block_size == 0) block.is_in_one_rectangle = 1;
+    if (entry->second != block.first_corners[0]) block.is_in_one_rectangle = 0;
   }
   return indices;
 }
 
-std::size_t count_wind_points(Read<WindStencil> stencils) {
-  return stencils.empty() ? 0 : std::ranges::max(stencils, {}, &WindStencil::first_corner).first_corner + 4;
+std::size_t count_wind_points(Read<WindBlock> stencils) {
+  std::size_t count = 0;
+  for (const WindBlock& block : stencils)
+    count = std::max<std::size_t>(count, std::ranges::max(block.first_corners) + 4);
+  return count;
 }
 
-void store_wind_points(Write<WindStencil> stencils, Read<Location> nodes, Read<std::uint32_t> origins,
+void store_wind_points(Write<WindBlock> stencils, Read<Cell> cells, Read<Location> nodes, Read<std::uint32_t> origins,
                        Read<CornerIndices> patch_corners, std::span<const double> x_coordinates,
                        std::span<const double> y_coordinates, const std::array<WindAxis, 2>& axes,
                        Write<std::int64_t> indices) {
-  std::ranges::copy(locate_cells(stencils, nodes, origins, patch_corners, x_coordinates, y_coordinates, axes),
+  std::ranges::copy(locate_cells(stencils, cells, nodes, origins, patch_corners, x_coordinates, y_coordinates, axes),
                     indices.begin());
 }
 
-void store_wind_stencils(Write<WindStencil> stencils, Read<Location> nodes, Read<std::uint32_t> origins,
+void store_wind_stencils(Write<WindBlock> stencils, Read<Cell> cells, Read<Location> nodes, Read<std::uint32_t> origins,
                          Read<CornerIndices> patch_corners, std::span<const double> x_coordinates,
                          std::span<const double> y_coordinates, const std::array<WindAxis, 2>& axes) {
-  locate_cells(stencils, nodes, origins, patch_corners, x_coordinates, y_coordinates, axes);
+  locate_cells(stencils, cells, nodes, origins, patch_corners, x_coordinates, y_coordinates, axes);
 }
 
-void apply_wind_stress(reprise::ReadWrite<Flow> flow, Read<Cell> cells, Read<WindStencil> stencils,
-                       Read<float> eastward_wind, Read<float> northward_wind, double unit_factor, double duration) {
-  for (std::size_t cell = 0; cell < flow.size(); ++cell) {
-    const double depth = get_depth(flow[cell], cells[cell]);
-    if (depth <= dry_depth) continue;
-    const WindStencil& stencil = stencils[cell];
-    const auto interpolate_wind = [&](Read<float> wind) {
-      const float* corners = &wind[stencil.first_corner];
-      const float south = corners[0] + stencil.x_weight * (corners[1] - corners[0]);
-      const float north = corners[2] + stencil.x_weight * (corners[3] - corners[2]);
-      return unit_factor * (south + stencil.y_weight * (north - south));
-    };
-    const double wind_x = interpolate_wind(eastward_wind);
-    const double wind_y = interpolate_wind(northward_wind);
-    if (!std::isfinite(wind_x + wind_y)) throw InputError("--wind-field has a missing value next to a wet cell");
-    const double scale = duration * compute_stress_factor(wind_x, wind_y) / std::max(depth, minimum_driven_depth);
-    flow[cell].velocity_x += scale * wind_x;
-    flow[cell].velocity_y += scale * wind_y;
+/// The cells that each of the following loops handles at once. One block would leave the processor waiting for its
+/// roots.
+constexpr std::size_t batch_size = 8 * block_size;
+
+/// `get_corners(lane)` returns the four values around that cell.
+template <class GetCorners>
+void interpolate_corners(const WindBlock& block, const GetCorners& get_corners, float* __restrict values) {
+  for (std::size_t lane = 0; lane < block_size; ++lane) {
+    const float* corners = get_corners(lane);
+    const float south = corners[0] + block.x_weights[lane] * (corners[1] - corners[0]);
+    const float north = corners[2] + block.x_weights[lane] * (corners[3] - corners[2]);
+    values[lane] = south + block.y_weights[lane] * (north - south);
   }
+}
+
+void interpolate_wind(const WindBlock& block, const float* wind, float* __restrict values) {
+  if (block.is_in_one_rectangle != 0)
+    return interpolate_corners(
+        block, [&](std::size_t) { return wind + block.first_corners[0]; }, values);
+  // The copy separates the indexed accesses from the vectorizable arithmetic.
+  alignas(64) std::array<std::array<float, 4>, block_size> corners;
+#pragma GCC unroll 8
+  for (std::size_t lane = 0; lane < block_size; ++lane)
+    std::memcpy(&corners[lane], wind + block.first_corners[lane], sizeof(corners[lane]));
+  interpolate_corners(
+      block, [&](std::size_t lane) { return corners[lane].data(); }, values);
+}
+
+/// Replaces the wind with the change of the velocity. Returns whether a wet cell has no finite wind.
+bool compute_changes(float* __restrict eastward, float* __restrict northward, const float* __restrict depths,
+                     std::size_t count, float unit_factor, float duration) {
+  int is_missing = 0;
+  for (std::size_t cell = 0; cell < count; ++cell) {
+    const bool is_wet = depths[cell] > static_cast<float>(dry_depth);
+    const float wind_x = is_wet ? unit_factor * eastward[cell] : 0;
+    const float wind_y = is_wet ? unit_factor * northward[cell] : 0;
+    const float scale = duration * compute_stress_factor(wind_x, wind_y) / std::max(depths[cell], minimum_driven_depth);
+    is_missing |= scale <= std::numeric_limits<float>::max() ? 0 : 1;
+    eastward[cell] = scale * wind_x;
+    northward[cell] = scale * wind_y;
+  }
+  return is_missing != 0;
+}
+
+COASTAL_VECTORIZED bool accelerate_blocks(std::span<Flow> tile_flow, std::span<const WindBlock> blocks,
+                                          const float* eastward_wind, const float* northward_wind, float unit_factor,
+                                          float duration) {
+  bool is_missing = false;
+  alignas(64) std::array<float, batch_size> eastward, northward, depths;
+  for (std::size_t first = 0; first < tile_flow.size(); first += batch_size) {
+    const std::size_t count = std::min(batch_size, tile_flow.size() - first);
+    for (std::size_t cell = 0; cell < count; cell += block_size) {
+      const std::size_t block = (first + cell) / block_size;
+      prefetch_object(blocks[std::min(block + batch_size / block_size, blocks.size() - 1)]);
+      std::memcpy(&depths[cell], &blocks[block].beds, sizeof(WindBlock::beds));
+      interpolate_wind(blocks[block], eastward_wind, &eastward[cell]);
+      interpolate_wind(blocks[block], northward_wind, &northward[cell]);
+    }
+    Flow* flow = &tile_flow[first];
+    for (std::size_t cell = 0; cell < count; ++cell)
+      depths[cell] = static_cast<float>(flow[cell].elevation - depths[cell]);
+    is_missing |= compute_changes(eastward.data(), northward.data(), depths.data(), count, unit_factor, duration);
+    for (std::size_t cell = 0; cell < count; ++cell) {
+      flow[cell].velocity_x += eastward[cell];
+      flow[cell].velocity_y += northward[cell];
+    }
+  }
+  return is_missing;
+}
+
+void apply_wind_stress(reprise::ReadWrite<Flow> flow, Read<WindBlock> stencils, Read<float> eastward_wind,
+                       Read<float> northward_wind, double unit_factor, double duration) {
+  if (accelerate_blocks(flow, stencils, eastward_wind.data(), northward_wind.data(), static_cast<float>(unit_factor),
+                        static_cast<float>(duration)))
+    throw InputError("--wind-field has a missing value next to a wet cell");
 }
 
 /// Returns 0 for the mesh's x, 1 for its y, and nothing for any other axis.
@@ -157,7 +227,7 @@ WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::str
       mesh_(mesh),
       pattern_(std::move(pattern)),
       options_{"seconds since " + format_date(start_date), "proleptic_gregorian"},
-      stencils_(runtime.create_field<WindStencil>("wind_stencils", mesh.cell_tiles)) {
+      stencils_(runtime.create_field<WindBlock>("wind_stencils", mesh.block_tiles)) {
   const reprise::ForcingDescription wind = runtime.describe_forcing(pattern_, eastward_name, options_);
   const reprise::ForcingDescription other = runtime.describe_forcing(pattern_, northward_name, options_);
   if (wind.units != other.units ||
@@ -183,13 +253,14 @@ WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::str
   }
 
   const auto launch_on_cells = [&]<auto Function>(const auto&... arguments) {
-    runtime.launch_index<Function>(mesh.tile_count, stencils_[mesh.cell_tiles], mesh.nodes[mesh.node_tiles],
-                                   mesh.cell_origins[mesh.cell_tiles], mesh.patch_corners[mesh.all_patch_corners],
-                                   coordinates[0], coordinates[1], axes, arguments...);
+    runtime.launch_index<Function>(mesh.tile_count, stencils_[mesh.block_tiles], mesh.cells[mesh.cell_tiles],
+                                   mesh.nodes[mesh.node_tiles], mesh.cell_origins[mesh.cell_tiles],
+                                   mesh.patch_corners[mesh.all_patch_corners], coordinates[0], coordinates[1], axes,
+                                   arguments...);
   };
   launch_on_cells.operator()<store_wind_stencils>();
   point_tiles_ = runtime.create_partition(runtime.wait(
-      runtime.gather(runtime.launch_index<count_wind_points>(mesh.tile_count, stencils_[mesh.cell_tiles]))));
+      runtime.gather(runtime.launch_index<count_wind_points>(mesh.tile_count, stencils_[mesh.block_tiles]))));
   const auto indices = runtime.create_field<std::int64_t>("wind_indices", point_tiles_);
   launch_on_cells.operator()<store_wind_points>(indices[point_tiles_]);
   options_.indices = indices;
@@ -197,11 +268,14 @@ WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::str
   northward_wind_ = runtime.create_field<float>("northward_wind", point_tiles_);
 }
 
-void WindField::accelerate_flow(reprise::Field<Flow> flow, double time, double duration) {
+void WindField::load_wind(double time) {
   runtime_.load_forcing(pattern_, {{eastward_name, eastward_wind_}, {northward_name, northward_wind_}}, point_tiles_,
                         time, options_);
+}
+
+void WindField::accelerate_flow(reprise::Field<Flow> flow, double duration) {
   const reprise::Partition& tiles = mesh_.cell_tiles;
-  runtime_.launch_index<apply_wind_stress>(mesh_.tile_count, flow[tiles], mesh_.cells[tiles], stencils_[tiles],
+  runtime_.launch_index<apply_wind_stress>(mesh_.tile_count, flow[tiles], stencils_[mesh_.block_tiles],
                                            eastward_wind_[point_tiles_], northward_wind_[point_tiles_], unit_factor_,
                                            duration);
 }

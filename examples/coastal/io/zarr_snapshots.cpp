@@ -1,4 +1,5 @@
-// The variables are temporary fields, so that neither checkpoints nor the checksum include them.
+// The variables are temporary fields, so that the checksum does not include them.
+#include <memory>
 #include <numeric>
 #include <optional>
 
@@ -30,9 +31,8 @@ void compute_topology(Write<FaceNodes> face_nodes, Write<double> node_x, Write<d
 
 class ZarrWriter {
  public:
-  ZarrWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::string time_units, bool is_history)
+  ZarrWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::string time_units)
       : runtime_(runtime),
-        is_history_(is_history),
         mesh_(mesh),
         time_units_(std::move(time_units)),
         patch_corners_(runtime.read(mesh.patch_corners[mesh.all_patch_corners])),
@@ -49,50 +49,67 @@ class ZarrWriter {
   }
 
   void operator()(const std::string& stem, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
-    add_variable<int>("mesh", scalar_tiles_, {"one"}, describe_mesh());
-    if (!is_history_) {
-      const auto time = add_variable<double>("time", scalar_tiles_, {"time"}, describe_time(time_units_));
-      runtime_.write(time[scalar_tiles_[0]], {&flow.time, 1});
+    add_mesh_variable();
+    const auto time = add_variable<double>("time", scalar_tiles_, {"time"}, describe_time(time_units_));
+    runtime_.write(time[scalar_tiles_[0]], {&flow.time, 1});
+    add_topology();
+    for (std::size_t variable = 0; variable < face_variable_count; ++variable) {
+      add_face_variable(variable, get_face_dimensions(variable), flow, masses);
+      if (variables_.back().dimensions.size() == 2) variables_.back().shape = {1, mesh_.cell_tiles.get_element_count()};
     }
+    runtime_.save_fields(stem + ".zarr", variables_, describe_snapshot());
+    destroy_variables(variables_);
+  }
+
+  /// Fields that do not change are neither computed nor sent again for a later record.
+  void append_record(const std::string& path, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
+    if (constants_.empty()) {
+      add_mesh_variable();
+      add_topology();
+      add_face_variable(0, {"face"}, flow, masses);
+      constants_ = std::exchange(variables_, {});
+    }
+    for (std::size_t variable = 1; variable < face_variable_count; ++variable)
+      add_face_variable(variable, {"face"}, flow, masses);
+    runtime_.append_fields(path, variables_, flow.time,
+                           {.time_units = time_units_,
+                            .calendar = "proleptic_gregorian",
+                            .constants = constants_,
+                            .attributes = describe_snapshot()});
+    destroy_variables(variables_);
+  }
+
+  void destroy_constants() { destroy_variables(constants_); }
+
+ private:
+  void add_mesh_variable() { add_variable<int>("mesh", scalar_tiles_, {"one"}, describe_mesh()); }
+
+  void add_topology() {
     const auto face_nodes =
         add_variable<FaceNodes>("face_nodes", mesh_.cell_tiles, {"face", "face_corner"}, describe_face_nodes());
     const auto node_x =
         add_variable<double>("node_x", node_tiles_, {"node"}, describe_coordinate(true, mesh_.is_geographic));
     const auto node_y =
         add_variable<double>("node_y", node_tiles_, {"node"}, describe_coordinate(false, mesh_.is_geographic));
+    if (topology_) return topology_->write_topology(face_nodes, node_x, node_y);
     const reprise::Partition& tiles = mesh_.cell_tiles;
-    if (topology_) {
-      topology_->write_topology(face_nodes, node_x, node_y);
-    } else {
-      runtime_.launch_index<compute_topology>(
-          mesh_.tile_count, face_nodes[tiles], node_x[node_tiles_], node_y[node_tiles_], mesh_.nodes[mesh_.node_tiles],
-          mesh_.cell_origins[tiles], patch_corners_, first_nodes_, reprise::point_index);
-    }
-    for (std::size_t variable = 0; variable < face_variable_count; ++variable) {
-      const auto values = add_variable<float>(get_face_variable_name(variable), tiles, get_face_dimensions(variable),
-                                              describe_face_variable(variable));
-      if (variables_.back().dimensions.size() == 2) variables_.back().shape = {1, tiles.get_element_count()};
-      runtime_.launch_index<compute_face_values>(mesh_.tile_count, variable, flow.flow[tiles], masses[tiles],
-                                                 mesh_.cells[tiles], values[tiles]);
-    }
-    is_history_ ? append_record(stem, flow.time)
-                : runtime_.save_fields(stem + ".zarr", variables_, describe_snapshot());
-    for (const reprise::NamedField& variable : std::exchange(variables_, {})) {
-      runtime_.destroy_dynamic_field(variable.field, reprise::CallSite::get_current());
-    }
+    runtime_.launch_index<compute_topology>(
+        mesh_.tile_count, face_nodes[tiles], node_x[node_tiles_], node_y[node_tiles_], mesh_.nodes[mesh_.node_tiles],
+        mesh_.cell_origins[tiles], patch_corners_, first_nodes_, reprise::point_index);
   }
 
- private:
-  void append_record(const std::string& path, double time) {
-    reprise::HistoryOptions options{
-        .time_units = time_units_, .calendar = "proleptic_gregorian", .attributes = describe_snapshot()};
-    std::vector<reprise::NamedField> fields;
-    for (reprise::NamedField variable : variables_) {
-      const bool has_time = std::erase(variable.dimensions, "time") != 0;
-      variable.shape.clear();
-      (has_time ? fields : options.constants).push_back(std::move(variable));
-    }
-    runtime_.append_fields(path, fields, time, options);
+  void add_face_variable(std::size_t variable, const std::vector<std::string>& dimensions, const FlowFields& flow,
+                         reprise::Field<TracerMasses> masses) {
+    const reprise::Partition& tiles = mesh_.cell_tiles;
+    const auto values =
+        add_variable<float>(get_face_variable_name(variable), tiles, dimensions, describe_face_variable(variable));
+    runtime_.launch_index<compute_face_values>(mesh_.tile_count, variable, flow.flow[tiles], masses[tiles],
+                                               mesh_.cells[tiles], values[tiles]);
+  }
+
+  void destroy_variables(std::vector<reprise::NamedField>& variables) {
+    for (const reprise::NamedField& variable : std::exchange(variables, {}))
+      runtime_.destroy_dynamic_field(variable.field, reprise::CallSite::get_current());
   }
 
   template <class T>
@@ -104,7 +121,6 @@ class ZarrWriter {
   }
 
   reprise::Runtime& runtime_;
-  bool is_history_;
   const MeshFields& mesh_;
   std::string time_units_;
   std::vector<CornerIndices> patch_corners_;
@@ -113,16 +129,18 @@ class ZarrWriter {
   reprise::Partition node_tiles_;
   std::vector<int> first_nodes_;
   std::vector<reprise::NamedField> variables_;
+  std::vector<reprise::NamedField> constants_;  ///< Of a history.
 };
 
 }  // namespace
 
 SnapshotWriter create_zarr_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units) {
-  return ZarrWriter(runtime, mesh, time_units, false);
+  return ZarrWriter(runtime, mesh, time_units);
 }
 
-SnapshotWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date) {
-  return ZarrWriter(runtime, mesh, "seconds since " + format_date(start_date), true);
+HistoryWriter create_history_writer(reprise::Runtime& runtime, const MeshFields& mesh, double start_date) {
+  const auto writer = std::make_shared<ZarrWriter>(runtime, mesh, "seconds since " + format_date(start_date));
+  return {std::bind_front(&ZarrWriter::append_record, writer), std::bind_front(&ZarrWriter::destroy_constants, writer)};
 }
 
 }  // namespace coastal::io

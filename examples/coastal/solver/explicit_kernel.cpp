@@ -147,15 +147,6 @@ void store_block(const WorkBlock& __restrict block, Flow* __restrict flow, std::
     flow[lane] = {block.elevation[lane], block.velocity_x[lane], block.velocity_y[lane]};
 }
 
-template <class T>
-void prefetch_object(const T& object) {
-  constexpr std::size_t cache_line_size = 64;
-#pragma GCC unroll 32
-  for (std::size_t offset = 0; offset < sizeof(T); offset += cache_line_size) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
-  }
-}
-
 }  // namespace
 
 COASTAL_VECTORIZED void load_blocks(std::span<const Flow> flow, const Cell* cells, WorkBlock* blocks, State* states) {
