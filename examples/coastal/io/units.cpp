@@ -26,8 +26,12 @@ struct ModelUnit {
   const char* name;
   double minimum_factor, maximum_factor;
 };
-constexpr auto model_units = std::to_array<ModelUnit>(
-    {{"s", 1e-3, 7 * 86400}, {"m", 1e-3, 2}, {"m/s", 1e-2, 2}, {"degree", 1, 58}, {"m3/s", 1e-5, 1e3}});
+constexpr auto model_units = std::to_array<ModelUnit>({{"s", 1e-3, 7 * 86400},
+                                                       {"m", 1e-3, 2},
+                                                       {"m/s", 1e-2, 2},
+                                                       {"degree", 1, 58},
+                                                       {"m3/s", 1e-5, 1e3},
+                                                       {"m", 0.3, 2000}});
 
 /// Spellings of data providers that UDUNITS lacks or reads otherwise, without case and punctuation.
 struct Alias {

@@ -8,7 +8,8 @@
 
 namespace coastal::io {
 
-enum class Dimension { time, length, speed, angle, discharge };
+/// A length is vertical, and a distance horizontal.
+enum class Dimension { time, length, speed, angle, discharge, distance };
 
 /// The model's unit: an SI unit, or the degree.
 const char* get_model_unit(Dimension dimension);

@@ -204,7 +204,7 @@ std::vector<double> sort_coordinates(const reprise::ForcingAxis& axis, bool is_g
   std::vector<double> coordinates = axis.coordinates;
   if (is_geographic && !axis.units.empty() && !axis.units.starts_with("degree"))
     throw InputError(fmt::format(R"(--wind-field: "{}" has the units "{}", expected degrees)", axis.name, axis.units));
-  const double factor = is_geographic ? 1 : get_unit_factor(Dimension::length, axis.name, axis.units);
+  const double factor = is_geographic ? 1 : get_unit_factor(Dimension::distance, axis.name, axis.units);
   for (double& coordinate : coordinates) coordinate *= factor;
   layout.is_reversed = coordinates.size() > 1 && coordinates[1] < coordinates[0] ? 1 : 0;
   if (layout.is_reversed != 0) std::ranges::reverse(coordinates);
