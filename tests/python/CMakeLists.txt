@@ -5,5 +5,6 @@ if(NOT TARGET reprise_python)
   return()
 endif()
 reprise_add_test(python_test SOURCES python_test.cpp store_record_test.cpp forcing_run_test.cpp model_data_test.cpp
-                 DEPENDS reprise_cli reprise_python basin coastal reprise-bench PROCESSORS 4)
+                 DEPENDS reprise_cli reprise_python basin coastal reprise-bench records-c records-cpp records-fortran
+                 PROCESSORS 4)
 target_compile_definitions(python_test PRIVATE REPRISE_PYTHON="${Python_EXECUTABLE}")

@@ -19,13 +19,15 @@ xarray.Dataset({"wind": (("time", "y", "x"), wind)}, {"time": time}).to_netcdf(f
 END
 }
 cat > model.py <<'END'
-import os, pathlib, signal, sys, reprise
+import os, pathlib, signal, sys, time, reprise
 def add_wind(state: reprise.ReadWrite, wind: reprise.Read):
     state += wind
 def crash_once(state: reprise.Read):
     marker = pathlib.Path(os.environ.get("CRASH_MARKER", "."))
     if not marker.exists():
         marker.touch()
+        while os.path.exists("gate/closed"):
+            time.sleep(0.01)
         os.kill(os.getpid(), signal.SIGKILL)
 runtime = reprise.Runtime()
 tiles = runtime.create_partition(120000, 6)
@@ -67,6 +69,20 @@ TEST_F(ForcingRuns, ARepeatedReadThatDiffersStopsTheRun) {
 reprise run --nodes 2 --workers 1 --run-directory run -- $python model.py 70 > /dev/null 2> errors
 write_day 1 5
 reprise run --run-directory run --resume -- $python model.py 80 2> errors || grep -c 'day1.nc has changed' errors)script");
+  EXPECT_EQ(output, "1\n");
+}
+
+TEST_F(ForcingRuns, AFileThatHasChangedBeforeARecoveryStopsTheRun) {
+  const std::string output = run_with_model(R"script(
+write_day 1 5; mv forcing/day1.nc changed.nc; write_day 1
+touch -r forcing/day1.nc changed.nc
+mkdir gate; touch gate/closed
+REPRISE_DIRECT_PATHS=gate CRASH_MARKER=gate/reached reprise run --nodes 2 --workers 1 --run-directory run -- \
+  $python model.py 70 > /dev/null 2> errors &
+while [ ! -e gate/reached ]; do kill -0 $!; sleep 0.05; done
+cp --preserve=timestamps changed.nc forcing/day1.nc  # It keeps its inode, its size and its modification time.
+rm gate/closed
+wait $! || grep -c 'day1.nc has changed' errors)script");
   EXPECT_EQ(output, "1\n");
 }
 

@@ -32,6 +32,39 @@ END)script");
   EXPECT_EQ(output, "1\n22 tiles\n(11, 8, 64, 97) 2024-03-03T18 True\nTrue (8, 64, 97)\n");
 }
 
+TEST_F(ModelData, AllLanguagesDescribeTheForcingAndWriteTheSameHistory) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+$python - <<'END'
+import numpy, xarray
+xarray.Dataset({"wind": (("time", "north", "east"), numpy.arange(3 * 5 * 7.0).reshape(3, 5, 7) ** 2, {"units": "m/s"})},
+               {"time": ("time", [1, 2, 3], {"units": "minutes since 1970-01-01"}),
+                "east": ("east", numpy.arange(7.0) + 10, {"units": "km"})}).to_netcdf("forcing.nc")
+END
+$build/bin/records-cpp 70 30 2 > expected; mv history.zarr expected.zarr
+for program in $build/bin/records-{c,fortran} "$python $source/benchmarks/data/records.py"; do
+  $program 70 30 2 | diff --ignore-case expected -
+  diff -r expected.zarr history.zarr; rm -r history.zarr
+done
+cat > describe.f90 <<'END'
+use reprise
+type(reprise_forcing_description) :: wind
+call reprise_initialize()
+wind = reprise_describe_forcing('forcing.nc', 'wind', time_units='minutes since 1970-01-01')
+print '(*(g0, :, 1x))', nint(wind%last_time), trim(wind%units), trim(wind%axes(1)%units), &
+  nint(wind%axes(1)%coordinates), size(wind%axes(2)%coordinates)
+end
+END
+gfortran describe.f90 $(pkg-config --cflags --libs reprise-fortran) -o describe; ./describe
+$python - <<'END'
+import reprise, xarray
+wind = reprise.Runtime().describe_forcing("forcing.nc", "wind", time_units="minutes since 1970-01-01")
+print(int(wind.last_time), wind.units, wind.axes[1].units, *wind.axes[1].coordinates.astype(int), wind.axes[0].coordinates.size)
+stored = xarray.open_zarr("expected.zarr").wind
+print(*stored.dims, f"{float(stored[1, 0, 0]):.2f}")  # 59 s after the first record: 35 ** 2 * 59 / 60.
+END)script");
+  EXPECT_EQ(output, "3 m/s km 10 11 12 13 14 15 16 0\n3 m/s km 10 11 12 13 14 15 16 0\ntime north east 1204.58\n");
+}
+
 TEST_F(ModelData, CoastalInterpolatesAWindFieldAndWritesAHistory) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 cat > basin.14 <<'END'
