@@ -127,7 +127,7 @@ def measure_long_history(runner: Runner) -> None:
             options = f"--output-location={location} {'--resume' if counts[name] != 0 else ''}"
             counts[name] += count
             summary = runner.run_program(2, 1, f"records-cpp {counts[name]} 1 2", options)
-            with xarray.open_zarr("history.zarr", decode_times=False) as history:
+            with xarray.open_dataset("history.zarr", engine="zarr", decode_times=False) as history:
                 if not np.array_equal(history.time, np.arange(counts[name]) + 1):
                     raise SystemExit(f"the history does not have the times from 1 to {counts[name]}")
             summary["bytes"] = sum(path.stat().st_size for path in Path("run").rglob("*.pack"))
