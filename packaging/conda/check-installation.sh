@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs coastal and a Python program of an installed package on 2 nodes, in an empty directory, and compares their results
-# with the sequential ones. Usage: check-installation.sh PREFIX PYTHON
+# Runs coastal and Python programs of an installed package on 2 nodes, in an empty directory, and compares their results
+# with the sequential ones. One program reads a NetCDF file of coastal. Usage: check-installation.sh PREFIX PYTHON
 set -euo pipefail
 bin=$(realpath "$1")/bin
 python=$2
@@ -27,6 +27,16 @@ with reprise.Runtime() as runtime:
     print(int(np.sum(field)))
 END
 
+cat >read_snapshot.py <<'END'
+import numpy as np
+import reprise
+
+with reprise.Runtime() as runtime:
+    field = runtime.create_field("face_nodes", runtime.create_partition(8192, 4), dtype=(np.int32, 3))
+    runtime.load_fields("output/snapshot_0000020.nc", {"face_nodes": field})
+    print(len(np.unique(field)))
+END
+
 run_program() {
   "$bin/reprise" run --quiet --overwrite --run-directory run --workers 1 "$@" | tail -n 1 | sed -E 's/.*"checksum": ?"(\w+)".*/\1/'
 }
@@ -39,5 +49,6 @@ check_program() {
 }
 
 check_program 328350 "$python" program.py
-check_program "$(run_program --sequential -- "$bin/coastal" --steps 20)" "$bin/coastal" --steps 20
+check_program "$(run_program --sequential -- "$bin/coastal" --steps 20)" "$bin/coastal" --steps 20 --output-directory output
+check_program 4225 "$python" read_snapshot.py # The nodes of the built-in mesh.
 echo "The installation in $1 works"
