@@ -129,12 +129,15 @@ void FiniteCheck::add_field(const FieldEntry& entry, ScalarType float_scalar, st
   const std::scoped_lock lock(mutex_);
   if (creations_.size() <= entry.slot) creations_.resize(entry.slot + 1);
   std::deque<Creation>& creations = creations_[entry.slot];
-  if (!creations.empty() && *creations.back().field == field) return;
-  creations.push_back({position, std::make_shared<const Field>(std::move(field))});
+  if (!creations.empty() && creations.back().field == field) return;
+  creations.push_back({position, std::move(field)});
+  if (entry.slot < last_creations_.size()) last_creations_[entry.slot].store(&creations.back());
   if (creations.size() > max_creation_count) creations.pop_front();
 }
 
-std::shared_ptr<const FiniteCheck::Field> FiniteCheck::find_field(std::uint32_t slot, std::uint64_t position) const {
+const FiniteCheck::Field& FiniteCheck::find_field(std::uint32_t slot, std::uint64_t position) const {
+  const Creation* last_creation = slot < last_creations_.size() ? last_creations_[slot].load() : nullptr;
+  if (last_creation != nullptr && last_creation->position <= position) return last_creation->field;
   const std::scoped_lock lock(mutex_);
   const std::deque<Creation>& creations = creations_.at(slot);
   return std::prev(std::ranges::upper_bound(creations.begin() + 1, creations.end(), position, {}, &Creation::position))
@@ -142,15 +145,15 @@ std::shared_ptr<const FiniteCheck::Field> FiniteCheck::find_field(std::uint32_t 
 }
 
 FiniteTaskCheck::FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context,
-                                 std::vector<ViewOrigin> origins, std::uint64_t position)
-    : check_(check), task_(task), context_(context), origins_(std::move(origins)), position_(position) {
+                                 OriginFinder find_origin, std::uint64_t position)
+    : check_(check), task_(task), context_(context), find_origin_(std::move(find_origin)), position_(position) {
   if (task.is_internal || check.is_exempt(task.name)) return;
-  for (std::size_t index = 0; index < origins_.size(); ++index) {
+  for (std::size_t index = 0; index < context_.views.size(); ++index) {
     if (context.access_types[index].privilege == Privilege::read) continue;
-    std::shared_ptr<const FiniteCheck::Field> field = check.find_field(origins_[index].field_slot, position);
-    const ScalarType scalar = field->float_scalar;
+    const FiniteCheck::Field& field = check.find_field(find_origin_(index).field_slot, position);
+    const ScalarType scalar = field.float_scalar;
     if (scalar == ScalarType::none) continue;
-    written_views_.push_back({index, std::move(field), {}});
+    written_views_.push_back({index, &field, {}});
     if (!is_reduction(context.access_types[index].privilege))
       written_views_.back().previous_scalars = list_non_finite_scalars(context, index, scalar);
   }
@@ -160,9 +163,10 @@ void FiniteTaskCheck::check_written_views() const {
   for (const WrittenView& view : written_views_) {
     if (view.field->is_exempt) continue;
     const ScalarType scalar = view.field->float_scalar;
+    const std::vector<std::size_t> current_scalars = list_non_finite_scalars(context_, view.index, scalar);
+    if (current_scalars == view.previous_scalars) continue;
     std::vector<std::size_t> scalars;
-    std::ranges::set_difference(list_non_finite_scalars(context_, view.index, scalar), view.previous_scalars,
-                                std::back_inserter(scalars));
+    std::ranges::set_difference(current_scalars, view.previous_scalars, std::back_inserter(scalars));
     if (const Privilege privilege = context_.access_types[view.index].privilege;
         privilege == Privilege::min || privilege == Privilege::max) {
       const double identity = std::numeric_limits<double>::infinity() * (privilege == Privilege::min ? 1 : -1);
@@ -174,12 +178,12 @@ void FiniteTaskCheck::check_written_views() const {
 }
 
 void FiniteTaskCheck::check_new_scalars(const WrittenView& view, std::span<const std::size_t> scalars) const {
-  CellFinder finder(context_.access_types[view.index], *view.field, origins_[view.index].runs);
+  CellFinder finder(context_.access_types[view.index], *view.field, find_origin_(view.index).runs);
   const std::size_t component_count = finder.get_component_count();
   // With their components. That of an input with another number of them is `component_count`, and matches all.
   absl::flat_hash_set<std::pair<ViewShape::Coordinates, std::size_t>> input_cells;
   const auto add_input = [&](std::size_t index, const FiniteCheck::Field& field, std::span<const std::size_t> inputs) {
-    CellFinder input_finder(context_.access_types[index], field, origins_[index].runs);
+    CellFinder input_finder(context_.access_types[index], field, find_origin_(index).runs);
     const bool has_equal_components = input_finder.get_component_count() == component_count;
     for (const std::size_t input : inputs)
       input_cells.emplace(input_finder.find_cell(input),
@@ -189,11 +193,11 @@ void FiniteTaskCheck::check_new_scalars(const WrittenView& view, std::span<const
     if (context_.access_types[other.index].privilege == Privilege::read_write)
       add_input(other.index, *other.field, other.previous_scalars);
   }
-  for (std::size_t index = 0; index < origins_.size(); ++index) {
+  for (std::size_t index = 0; index < context_.views.size(); ++index) {
     if (context_.access_types[index].privilege != Privilege::read) continue;
-    const std::shared_ptr<const FiniteCheck::Field> field = check_.find_field(origins_[index].field_slot, position_);
-    if (field->float_scalar != ScalarType::none)
-      add_input(index, *field, list_non_finite_scalars(context_, index, field->float_scalar));
+    const FiniteCheck::Field& field = check_.find_field(find_origin_(index).field_slot, position_);
+    if (field.float_scalar != ScalarType::none)
+      add_input(index, field, list_non_finite_scalars(context_, index, field.float_scalar));
   }
 
   for (const std::size_t scalar_index : scalars) {

@@ -1,7 +1,12 @@
 // `--check-finite`: finds the task that turns a finite element into NaN or infinity.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <atomic>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -32,26 +37,31 @@ class FiniteCheck {
 
   /// `entry` is the field of its slot for the tasks from stream `position` on. For the issuing thread.
   void add_field(const FieldEntry& entry, ScalarType float_scalar, std::uint64_t position);
-  /// For any thread.
-  [[nodiscard]] std::shared_ptr<const Field> find_field(std::uint32_t slot, std::uint64_t position) const;
+  /// For any thread. The result is valid until the task at `position` has finished.
+  [[nodiscard]] const Field& find_field(std::uint32_t slot, std::uint64_t position) const;
   [[nodiscard]] bool is_exempt(std::string_view name) const;
 
  private:
   struct Creation {
     std::uint64_t position;
-    std::shared_ptr<const Field> field;
+    Field field;
   };
 
   std::vector<std::string> exempt_names_;
   mutable std::mutex mutex_;
-  std::vector<std::deque<Creation>> creations_;  ///< By slot, ascending.
+  std::deque<std::deque<Creation>> creations_;  ///< By slot, ascending.
+  /// Those of the first slots. Nearly every task finds its fields here, without the lock.
+  std::array<std::atomic<const Creation*>, 4096> last_creations_{};
 };
 
-/// Create it before a task runs. It refers to `context` and to the runs of `origins`.
+/// Create it before a task runs. It refers to `context`.
 class FiniteTaskCheck {
  public:
-  FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context,
-                  std::vector<ViewOrigin> origins, std::uint64_t position);
+  /// Returns the origin of the view with an index. Those of the views that are only read are rarely needed.
+  using OriginFinder = std::function<ViewOrigin(std::size_t)>;
+
+  FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context, OriginFinder find_origin,
+                  std::uint64_t position);
 
   /// Throws Error if the task has made a cell non-finite that was finite in its field and in all views that it read.
   void check_written_views() const;
@@ -59,7 +69,7 @@ class FiniteTaskCheck {
  private:
   struct WrittenView {
     std::size_t index;
-    std::shared_ptr<const FiniteCheck::Field> field;
+    const FiniteCheck::Field* field;
     std::vector<std::size_t> previous_scalars;  ///< The ascending indices of the non-finite ones before the task.
   };
 
@@ -68,9 +78,9 @@ class FiniteTaskCheck {
   const FiniteCheck& check_;
   const TaskType& task_;
   const TaskContext& context_;
-  std::vector<ViewOrigin> origins_;
+  OriginFinder find_origin_;
   std::uint64_t position_;
-  std::vector<WrittenView> written_views_;
+  absl::InlinedVector<WrittenView, 8> written_views_;
 };
 
 }  // namespace reprise

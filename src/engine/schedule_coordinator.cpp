@@ -24,7 +24,7 @@ ScheduleCoordinator::ScheduleCoordinator(const RuntimeOptions& options, Executor
 // The workers of a compiled fragment poll, so each needs a core. They record no event.
 bool ScheduleCoordinator::is_enabled(const RuntimeOptions& options) {
   return options.worker_count > 1 && (options.may_spin || options.is_compilation_forced) && !options.is_profiling &&
-         !options.is_checked && !options.is_finite_checked;
+         !options.is_checked;
 }
 
 bool ScheduleCoordinator::should_compile(const Recording& recording) {

@@ -106,10 +106,10 @@ inline void OperationRunner::invoke_planned_task(const OperationInput& input, Ta
 
 void OperationRunner::invoke_with_finite_check(const OperationInput& input, TaskContext& context) const {
   const OperationPlan& plan = *input.plan;
-  std::vector<ViewOrigin> origins(plan.access_count);
-  for (std::size_t access = 0; access < origins.size(); ++access)
-    origins[access] = {plan.get_access_plan(access).field->slot, *plan.get_access_plan(access).checked_runs};
-  const FiniteTaskCheck check(*options_.finite_check, *plan.task, context, std::move(origins), input.position);
+  const auto find_origin = [&plan](std::size_t access) {
+    return ViewOrigin{plan.get_access_plan(access).field->slot, *plan.get_access_plan(access).checked_runs};
+  };
+  const FiniteTaskCheck check(*options_.finite_check, *plan.task, context, find_origin, input.position);
   invoke_planned_task(input, context);
   try {
     check.check_written_views();

@@ -55,7 +55,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       is_concurrent_(options.worker_count > 1),
       is_distributed_(options.layout.node_count > 1),
       may_spin_(options.may_spin),
-      is_instrumented_(options.is_checked || options.finite_check != nullptr || options.profiler != nullptr),
+      is_instrumented_(options.is_checked || options.profiler != nullptr),
       profiler_(options.profiler),
       ring_(2 * window_size_),
       chains_(ring_, options.worker_count, options.strip_bytes),

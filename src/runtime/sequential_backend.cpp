@@ -330,12 +330,11 @@ class SequentialBackend final : public Backend {
 
   std::optional<FiniteTaskCheck> start_finite_check(LaunchView launch, const TaskContext& context) const {
     if (!stream_.finite_check) return std::nullopt;
-    std::vector<ViewOrigin> origins;
-    for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
-      origins.push_back({stream_.registry.get_field(launch.get_access(index).get_field_key()).slot,
-                         bindings_[index].indices->get_runs()});
-    }
-    return FiniteTaskCheck(*stream_.finite_check, launch.get_task(), context, std::move(origins), stream_.position);
+    const auto find_origin = [this, launch](std::size_t index) {
+      return ViewOrigin{stream_.registry.get_field(launch.get_access(index).get_field_key()).slot,
+                        bindings_[index].indices->get_runs()};
+    };
+    return FiniteTaskCheck(*stream_.finite_check, launch.get_task(), context, find_origin, stream_.position);
   }
 
   void run_task(LaunchView launch, std::uint64_t point) {

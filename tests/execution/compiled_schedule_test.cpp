@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <cmath>
 #include <thread>
 
 #include "runtime/memory_checkpoints.hpp"
@@ -203,6 +204,24 @@ TEST(CompiledSchedule, ReportsAFailedTask) {
   const ClusterResult result =
       run_cluster(create_compiled_config(3), [](Node& node) { issue_counted_steps(node.runtime, 6, 100, 80); });
   EXPECT_THAT(result.nodes[0].error, ::testing::HasSubstr("injected failure"));
+}
+
+void assign_cells(Write<double> cells, double value) { std::ranges::fill(cells, value); }
+
+TEST(CompiledSchedule, ChecksThatResultsAreFinite) {
+  ClusterConfig config = create_compiled_config(3);
+  config.options.is_finite_checked = true;
+  const auto run_loop = [&](double value) {
+    return run_cluster(config, [&](Node& node) {
+      const auto tiles = node.runtime.create_partition(12, 6);
+      const auto field = node.runtime.create_field<double>("level", tiles);
+      for (int step = 0; step < 400; ++step)
+        node.runtime.launch_index<assign_cells>(6, field[tiles], step == 300 ? value : 1.0);
+      node.observe_checksum();
+    });
+  };
+  EXPECT_GT(count_compiled(run_loop(2)), 6 * 200U);
+  EXPECT_THAT(run_loop(std::nan("")).nodes[0].error, ::testing::HasSubstr("of field \"level\" into NaN"));
 }
 
 TEST(CompiledSchedule, RandomProgramsEqualSequential) {
