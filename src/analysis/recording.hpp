@@ -167,6 +167,7 @@ struct Recording {
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
   std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
   std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
+  std::uint64_t exit_index = 0;      ///< Of its last entry in the ExitLog.
   // The ScheduleCompiler caches these.
   std::optional<bool> is_compilable;
   std::uint32_t record_count = 0;  ///< The launch records up to that of the last task.

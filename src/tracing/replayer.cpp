@@ -1,6 +1,7 @@
 #include "tracing/replayer.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 namespace reprise {
 namespace {
@@ -53,6 +54,16 @@ Recording* Replayer::analyze_fragment(Fragment& fragment) {
   return fragment.compiled.insert(fragment.compiled.begin(), std::move(recording))->get();
 }
 
+std::pair<Recording*, bool> Replayer::choose_recording(Fragment& fragment) {
+  exits_.update_copies();
+  Recording* recording = find_recording(fragment);
+  const bool is_replayed = recording != nullptr && update_invalidations(fragment, *recording);
+  if (recording == nullptr) recording = analyze_fragment(fragment);
+  recording->coherence.apply_exit();
+  is_replayed ? exits_.add_exit(fragment, *recording) : exits_.clear();
+  return {recording, is_replayed};
+}
+
 const WorkerSchedule* Replayer::find_worker_schedule(Recording& recording, bool is_replayed) {
   const Recording* previous = std::exchange(compiled_recording_, nullptr);
   if (first_operation_ != compiled_operation_end_) previous = nullptr;
@@ -82,10 +93,9 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
       trace_links_ = links;
     }
   }
-  Recording* recording = find_recording(*occurrence.fragment);
-  Release release{.is_replayed = recording != nullptr && update_invalidations(*occurrence.fragment, *recording)};
-  if (recording == nullptr) recording = analyze_fragment(*occurrence.fragment);
-  recording->coherence.apply_exit();
+  Release release{.is_replayed = true};
+  Recording* recording = exits_.continue_cycle(*occurrence.fragment);
+  if (recording == nullptr) std::tie(recording, release.is_replayed) = choose_recording(*occurrence.fragment);
   release.recording = recording_ = recording;
   first_operation_ = first_operation;
   if (recording->operations.empty()) return release;
@@ -189,6 +199,7 @@ void Replayer::continue_linking(std::size_t operation_count) {
 
 void Replayer::discard_recording(std::shared_ptr<Recording> recording) {
   leave_trace();
+  exits_.clear();
   recording_bytes_ -= recording->get_bytes();
   options_.retain(std::move(recording));
 }
