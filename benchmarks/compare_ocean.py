@@ -5,13 +5,12 @@ import argparse
 import json
 import math
 import re
-import statistics
 import subprocess
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import Summary, create_mpi_command, get_cpus, pin_command
+from harness import Summary, create_mpi_command, format_range, get_cpus, pin_command
 
 # The columns for each core, and a step count that takes 10 s or more in the fastest version.
 SIZES = {"small": (32, 24, 2800), "large": (128, 256, 90)}
@@ -57,10 +56,6 @@ def run_version(version: Version, options: argparse.Namespace) -> Summary:
                                   get_cpus(options.cores))
         summary: Summary = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
     return summary
-
-
-def format_range(values: list[float]) -> str:
-    return f"{statistics.median(values):.2f} ({min(values):.2f}-{max(values):.2f})"
 
 
 def main() -> None:

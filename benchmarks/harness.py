@@ -209,6 +209,10 @@ def format_number(value: float) -> str:
     return f"{value:.4f}" if 99 < value < 100 else f"{value:.3g}" if value < 100 else f"{value:.0f}"
 
 
+def format_range(values: Sequence[float]) -> str:
+    return f"{statistics.median(values):.2f} ({min(values):.2f}-{max(values):.2f})"
+
+
 def print_row(measurement: str, values: Sequence[float], goal: str = "") -> None:
     """`goal` is empty, or a comparison of the median such as "<= 50"."""
     median = statistics.median(values)
