@@ -484,7 +484,7 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
     has_flat_grid_view |= plan.field->has_ghost_cells;
     is_plain = !add_flat_view(index, privilege) && is_plain;
   }
-  if (is_finite_checked_) store_checked_runs(launch, point.index);
+  if (is_finite_checked_) create_checked_views(launch, point.index);
   share_access_types(first_type);
   links_.finish_operation();
   draft_.operations.push_back({.is_index = launch.is_index(),
@@ -506,15 +506,16 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
   if (!task.is_internal) ++draft_.task_count;
 }
 
-void Analyzer::store_checked_runs(LaunchView launch, std::uint32_t point) {
+void Analyzer::create_checked_views(LaunchView launch, std::uint32_t point) {
   const std::span plans = std::span(plan_views_).last(launch.get_access_count());
   for (std::size_t index = 0; index < plans.size(); ++index) {
-    auto& runs = static_cast<AccessPlan*>(plans[index].data)->checked_runs;
-    if (runs) continue;
+    AccessPlan& plan = *static_cast<AccessPlan*>(plans[index].data);
+    if (plan.checked_view) continue;
     const std::uint32_t key = registry_.resolve_point(launch.get_access(index).get_subset_key(), point);
     std::vector<IndexRange> buffer;
     const std::span<const IndexRange> subset_runs = registry_.get_subset(key).indices.read_runs(buffer);
-    runs = std::make_unique<std::vector<IndexRange>>(subset_runs.begin(), subset_runs.end());
+    plan.checked_view =
+        std::make_unique<CheckedView>(CheckedView{{subset_runs.begin(), subset_runs.end()}, {&plan.field->scan_state}});
   }
 }
 
@@ -537,6 +538,8 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
     const bool is_home = slice.tile->home == layout_.node_index;
     const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
     if (is_home && !std::exchange(slice.tile->is_in_written_tiles, true)) draft_.written_tiles.push_back(slice.tile);
+    if (is_finite_checked_ && (is_reduction(privilege) || is_local != is_home))
+      plan.field->scan_state.has_unscanned_operations = true;
     if (is_home && (is_reduction(privilege) || !is_local)) LocalData::prepare_home_slice(plan, slice);
     if (is_reduction(privilege)) {
       if (is_home)

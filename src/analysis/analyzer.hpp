@@ -95,7 +95,7 @@ class Analyzer {
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
   /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
   /// Sets AccessPlan::checked_runs for the accesses of the task that was just added.
-  void store_checked_runs(LaunchView launch, std::uint32_t point);
+  void create_checked_views(LaunchView launch, std::uint32_t point);
   void share_access_types(std::size_t first);
   void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
   /// The operation depends on `used_slice` instead of `slice` if that is set.

@@ -12,12 +12,19 @@
 #include "analysis/partition_layout.hpp"
 #include "analysis/tile.hpp"
 #include "data/registry.hpp"
+#include "data/scan_state.hpp"
 #include "placement/placement.hpp"
 #include "placement/tile_store.hpp"
 
 namespace reprise {
 
 struct HaloBuffer;
+
+/// What FiniteTaskCheck needs of an AccessPlan.
+struct CheckedView {
+  std::vector<IndexRange> runs;  ///< Workers must not read an IndexSet, which may be packed.
+  ViewScanState scan_state;
+};
 
 /// How one subset maps onto one field.
 struct AccessPlan : Pooled<AccessPlan> {
@@ -33,8 +40,7 @@ struct AccessPlan : Pooled<AccessPlan> {
   std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
   std::unique_ptr<PaddedView> padded_view;    ///< Replaces `view_segments` for a padded tile or an interior.
   std::unique_ptr<HaloBuffer> halo_buffer;
-  /// The elements of the view, for FiniteTaskCheck. Workers must not read an IndexSet, which may be packed.
-  std::unique_ptr<std::vector<IndexRange>> checked_runs;
+  std::unique_ptr<CheckedView> checked_view;
   // The plans of one subset form a list.
   AccessPlan* previous = nullptr;
   AccessPlan* next = nullptr;
@@ -68,6 +74,7 @@ struct LocalField {
   std::uint32_t slot = entry->slot;
   std::uint32_t tile_count = static_cast<std::uint32_t>(entry->get_tile_count());
   bool has_ghost_cells = entry->ghost_layout != nullptr;
+  FieldScanState scan_state;
   std::vector<IndexRange> local_elements;  ///< Ascending.
   TileStore storage;
   std::shared_ptr<PartitionLayout> partition;

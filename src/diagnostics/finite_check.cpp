@@ -8,6 +8,7 @@
 #include <cmath>
 #include <iterator>
 #include <limits>
+#include <utility>
 
 #include "data/reduction.hpp"
 #include "diagnostics/copied_context.hpp"
@@ -147,15 +148,21 @@ const FiniteCheck::Field& FiniteCheck::find_field(std::uint32_t slot, std::uint6
 FiniteTaskCheck::FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context,
                                  OriginFinder find_origin, std::uint64_t position)
     : check_(check), task_(task), context_(context), find_origin_(std::move(find_origin)), position_(position) {
-  if (task.is_internal || check.is_exempt(task.name)) return;
-  for (std::size_t index = 0; index < context_.views.size(); ++index) {
-    if (context.access_types[index].privilege == Privilege::read) continue;
-    const FiniteCheck::Field& field = check.find_field(find_origin_(index).field_slot, position);
-    const ScalarType scalar = field.float_scalar;
-    if (scalar == ScalarType::none) continue;
-    written_views_.push_back({index, &field, {}});
-    if (!is_reduction(context.access_types[index].privilege))
-      written_views_.back().previous_scalars = list_non_finite_scalars(context, index, scalar);
+  const bool is_exempt = task.is_internal || check.is_exempt(task.name);
+  for (std::size_t index = 0; index < context.views.size(); ++index) {
+    const Privilege privilege = context.access_types[index].privilege;
+    if (privilege == Privilege::read) continue;
+    const ViewOrigin origin = find_origin_(index);
+    const FiniteCheck::Field* field = is_exempt ? nullptr : &check.find_field(origin.field_slot, position);
+    // The tasks that share such a view may run at the same time.
+    ViewScanState* scan_state = is_reduction(privilege) || origin.runs.empty() ? nullptr : origin.scan_state;
+    const bool is_float = field != nullptr && field->float_scalar != ScalarType::none;
+    if (scan_state != nullptr && (!is_float || field->is_exempt))
+      std::exchange(scan_state, nullptr)->record_write(false);
+    if (!is_float) continue;
+    written_views_.push_back({index, field, scan_state, {}});
+    if (!is_reduction(privilege) && (scan_state == nullptr || !scan_state->is_finite()))
+      written_views_.back().previous_scalars = list_non_finite_scalars(context, index, field->float_scalar);
   }
 }
 
@@ -164,6 +171,7 @@ void FiniteTaskCheck::check_written_views() const {
     if (view.field->is_exempt) continue;
     const ScalarType scalar = view.field->float_scalar;
     const std::vector<std::size_t> current_scalars = list_non_finite_scalars(context_, view.index, scalar);
+    if (view.scan_state != nullptr) view.scan_state->record_write(current_scalars.empty());
     if (current_scalars == view.previous_scalars) continue;
     std::vector<std::size_t> scalars;
     std::ranges::set_difference(current_scalars, view.previous_scalars, std::back_inserter(scalars));

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "data/registry.hpp"
+#include "data/scan_state.hpp"
 
 namespace reprise {
 
@@ -20,6 +21,7 @@ namespace reprise {
 struct ViewOrigin {
   std::uint32_t field_slot = 0;
   std::span<const IndexRange> runs;
+  ViewScanState* scan_state = nullptr;  ///< Without it, the view is scanned before every writer.
 };
 
 class FiniteCheck {
@@ -70,6 +72,7 @@ class FiniteTaskCheck {
   struct WrittenView {
     std::size_t index;
     const FiniteCheck::Field* field;
+    ViewScanState* scan_state;
     std::vector<std::size_t> previous_scalars;  ///< The ascending indices of the non-finite ones before the task.
   };
 

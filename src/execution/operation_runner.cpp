@@ -107,7 +107,8 @@ inline void OperationRunner::invoke_planned_task(const OperationInput& input, Ta
 void OperationRunner::invoke_with_finite_check(const OperationInput& input, TaskContext& context) const {
   const OperationPlan& plan = *input.plan;
   const auto find_origin = [&plan](std::size_t access) {
-    return ViewOrigin{plan.get_access_plan(access).field->slot, *plan.get_access_plan(access).checked_runs};
+    const AccessPlan& access_plan = plan.get_access_plan(access);
+    return ViewOrigin{access_plan.field->slot, access_plan.checked_view->runs, &access_plan.checked_view->scan_state};
   };
   const FiniteTaskCheck check(*options_.finite_check, *plan.task, context, find_origin, input.position);
   invoke_planned_task(input, context);

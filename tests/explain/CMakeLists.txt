@@ -10,7 +10,7 @@ foreach(program overrun_in_c overrun_in_fortran unusual_names blow_up progress_i
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 
-foreach(name stream profile checked checked_grid wait_time)
+foreach(name stream profile checked checked_grid wait_time scan_state)
   reprise_add_test(explain_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness reprise_explain LABEL sanitize)
 endforeach()
 reprise_add_test(explain_command_test SOURCES command_test.cpp PROCESSORS 2
