@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
 #include <set>
@@ -18,6 +19,8 @@ using nlohmann::json;
 /// In a staging directory.
 constexpr const char* new_store_name = ".new-store";
 constexpr const char* new_file_name = ".new-file";
+
+constexpr std::size_t max_open_file_count = 32;
 
 std::string format_metadata(const json& documents) {
   return format_document({{"zarr_consolidated_format", 1}, {"metadata", documents}});
@@ -262,32 +265,49 @@ void HistoryStore::add_constant_arrays(const Path& staging_path, const json& sta
   publish_metadata(staging_path);
 }
 
-void HistoryStore::replace_file(const Path& staging_path, const std::string& name, std::string_view content) {
-  write_durable_file(disk_, staging_path / new_file_name, content);
-  disk_.rename(staging_path / new_file_name, path_ / name);
+void HistoryStore::replace_files(const Path& staging_path, const std::map<std::string, std::string>& contents) {
+  const auto get_source = [&](std::size_t index) { return staging_path / fmt::format("{}-{}", new_file_name, index); };
+  for (auto group = contents.begin(); group != contents.end();) {
+    std::vector<std::unique_ptr<File>> files;
+    for (auto entry = group; entry != contents.end() && files.size() < max_open_file_count; ++entry) {
+      files.push_back(disk_.open_file(get_source(files.size()), OpenMode::replace));
+      files.back()->write(0, entry->second);
+      files.back()->start_sync();
+    }
+    for (const auto& file : files) {
+      file->sync();
+      file->close();
+    }
+    for (std::size_t index = 0; index < files.size(); ++index, ++group)
+      disk_.rename(get_source(index), path_ / group->first);
+  }
 }
 
 void HistoryStore::publish_metadata(const Path& staging_path) {
-  replace_file(staging_path, metadata_name, format_metadata(documents_));
+  replace_files(staging_path, {{metadata_name, format_metadata(documents_)}});
   disk_.sync_directory(path_);
 }
 
-void HistoryStore::move_chunks(const Path& staging_path, std::size_t index) {
+void HistoryStore::move_chunks(std::span<const StagedRecord> records, std::size_t first_index) {
   const std::vector<RecordArray> arrays = list_record_arrays(documents_);
-  for (const RecordArray& array : arrays) {
-    for (const std::string& suffix : array.key_suffixes) {
-      const Path source = staging_path / array.get_chunk_name(0, suffix);
-      const std::string name = array.get_chunk_name(index, suffix);
-      if (array.records_per_chunk != 1) {
-        std::string bytes = disk_.exists(path_ / name) ? read_file(disk_, path_ / name) : "";
-        bytes.resize(array.records_per_chunk * array.record_bytes);
-        read_file(disk_, source).copy(&bytes[array.get_offset(index)], array.record_bytes);
-        replace_file(staging_path, name, bytes);
-      } else if (disk_.exists(source) || !disk_.exists(path_ / name)) {  // A call that has failed may have moved it.
-        disk_.rename(source, path_ / name);
+  std::map<std::string, std::string> shared_chunks;  // Those with several records.
+  for (std::size_t index = first_index; index < first_index + records.size(); ++index) {
+    for (const RecordArray& array : arrays) {
+      for (const std::string& suffix : array.key_suffixes) {
+        const Path source = records[index - first_index].staging_path / array.get_chunk_name(0, suffix);
+        const std::string name = array.get_chunk_name(index, suffix);
+        if (array.records_per_chunk != 1) {
+          std::string& bytes = shared_chunks[name];
+          if (bytes.empty() && disk_.exists(path_ / name)) bytes = read_file(disk_, path_ / name);
+          bytes.resize(array.records_per_chunk * array.record_bytes);
+          read_file(disk_, source).copy(&bytes[array.get_offset(index)], array.record_bytes);
+        } else if (disk_.exists(source) || !disk_.exists(path_ / name)) {  // A call that has failed may have moved it.
+          disk_.rename(source, path_ / name);
+        }
       }
     }
   }
+  replace_files(records.front().staging_path, shared_chunks);
   for (const RecordArray& array : arrays) disk_.sync_directory(path_ / array.name);
 }
 
@@ -298,16 +318,35 @@ void HistoryStore::publish_record_count(const Path& staging_path, std::size_t re
   const std::vector<RecordArray> arrays = list_record_arrays(documents_);
   for (const RecordArray& array : arrays) documents_[array.name + "/.zarray"]["shape"][0] = record_count;
   if (is_shrinking) publish_metadata(staging_path);
+  std::map<std::string, std::string> texts;
   for (const RecordArray& array : arrays) {
     const std::string name = array.name + "/.zarray";
     const std::string text = format_document(documents_.at(name));
-    if (is_growing || read_file(disk_, path_ / name) != text) replace_file(staging_path, name, text);
+    if (is_growing || read_file(disk_, path_ / name) != text) texts[name] = text;
   }
+  replace_files(staging_path, texts);
   for (const RecordArray& array : arrays) disk_.sync_directory(path_ / array.name);
   if (is_growing) publish_metadata(staging_path);
 }
 
+std::size_t HistoryStore::count_similar_records(std::span<const StagedRecord> records, const json& staged_documents) {
+  const auto is_stored = [this](const std::string& name) { return documents_.contains(name + "/.zarray"); };
+  // A later record may have the chunks of a constant array that the store lacks.
+  if (records.size() == 1 || !std::ranges::all_of(list_array_names(staged_documents), is_stored)) return 1;
+  const std::string metadata = read_file(disk_, records.front().staging_path / metadata_name);
+  const auto is_different = [&](const StagedRecord& previous, const StagedRecord& record) {
+    return record.stamp.previous_time != previous.stamp.time || record.stamp.time <= previous.stamp.time ||
+           read_file(disk_, record.staging_path / metadata_name) != metadata;
+  };
+  return std::min<std::size_t>(records.size(), std::ranges::adjacent_find(records, is_different) - records.begin() + 1);
+}
+
 void HistoryStore::append_record(const Path& staging_path, const RecordStamp& stamp) {
+  append_records(std::array{StagedRecord{staging_path, stamp}});
+}
+
+std::size_t HistoryStore::append_records(std::span<const StagedRecord> records) {
+  const auto& [staging_path, stamp] = records.front();
   const json staged_documents = read_documents(disk_, staging_path);
   const bool is_new = !read_metadata();
   if (is_new) create_store(staging_path, staged_documents);
@@ -328,10 +367,15 @@ void HistoryStore::append_record(const Path& staging_path, const RecordStamp& st
   }
   add_constant_arrays(staging_path, staged_documents, is_first);
   if (index == 0) disk_.sync_directory(path_.parent_path());
-  if (is_repeated) return disk_.sync_directory(path_);  // Its writer may have failed before that.
+  if (is_repeated) {
+    disk_.sync_directory(path_);  // Its writer may have failed before that.
+    return 1;
+  }
   if (index != record_count) publish_record_count(staging_path, index);
-  move_chunks(staging_path, index);
-  publish_record_count(staging_path, index + 1);
+  const std::size_t count = count_similar_records(records, staged_documents);
+  move_chunks(records.first(count), index);
+  publish_record_count(staging_path, index + count);
+  return count;
 }
 
 void HistoryStore::hide_later_records(const Path& staging_path, double time) {
@@ -354,7 +398,7 @@ void HistoryStore::remove_hidden_records(const Path& staging_path) {
         if (bytes.find_first_not_of('\0', array.get_offset(record_count)) == std::string::npos) continue;
         bytes.resize(array.get_offset(record_count));
         bytes.resize(size);
-        replace_file(staging_path, name, bytes);
+        replace_files(staging_path, {{name, bytes}});
       }
     }
   }

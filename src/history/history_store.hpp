@@ -5,8 +5,10 @@
 // in a chunk, such as the time coordinate, is uncompressed, and its staged chunk has only the bytes of the record.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,11 @@ struct TimeRange {
   double last = 0;
 };
 
+struct StagedRecord {
+  Path staging_path;
+  RecordStamp stamp;
+};
+
 /// Every change of the store is a rename into or out of a staging directory, so the removal of that directory fences
 /// the writer. Failures of the disk are thrown as std::system_error, after which a call may be repeated. An unusable
 /// store is thrown as Error, before any change.
@@ -37,6 +44,8 @@ class HistoryStore {
   /// Publishes the record in `staging_path` after the one at `stamp.previous_time`, durably. A store that has it there
   /// already stays as it is. Other records in its place are removed, unless they are protected.
   void append_record(const Path& staging_path, const RecordStamp& stamp);
+  /// The same for the first of `records`, and for as many of the others as can share its fsyncs. Returns their number.
+  std::size_t append_records(std::span<const StagedRecord> records);
   /// Makes the records after `time` invisible. Their chunks stay, for the readers that have the store open.
   void hide_later_records(const Path& staging_path, double time);
   /// Removes the chunks of hidden and of incomplete records.
@@ -57,10 +66,13 @@ class HistoryStore {
   void check_record_arrays(const nlohmann::json& staged_documents) const;
   void create_store(const Path& staging_path, const nlohmann::json& staged_documents);
   void add_constant_arrays(const Path& staging_path, const nlohmann::json& staged_documents, bool should_compare);
-  void move_chunks(const Path& staging_path, std::size_t index);
+  /// Returns the number of leading `records` that need no check besides those of the first, which has
+  /// `staged_documents`.
+  std::size_t count_similar_records(std::span<const StagedRecord> records, const nlohmann::json& staged_documents);
+  void move_chunks(std::span<const StagedRecord> records, std::size_t first_index);
   void publish_record_count(const Path& staging_path, std::size_t record_count);
-  /// Does not sync the directory.
-  void replace_file(const Path& staging_path, const std::string& name, std::string_view content);
+  /// `contents` are by name. Does not sync the directories.
+  void replace_files(const Path& staging_path, const std::map<std::string, std::string>& contents);
   void publish_metadata(const Path& staging_path);
 
   static std::vector<RecordArray> list_record_arrays(const nlohmann::json& documents);

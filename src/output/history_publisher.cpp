@@ -18,6 +18,8 @@ using history::HistoryStore;
 
 /// A run keeps this many checkpoints without a name besides those of --keep-checkpoints: see Retention.
 constexpr std::size_t extra_mark_count = 4;
+/// Of the records that share their fsyncs. Other outputs wait meanwhile.
+constexpr std::size_t max_batch_size = 64;
 
 }  // namespace
 
@@ -198,8 +200,11 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
   });
   lock.lock();
   record->missing_piece_count = 0;
-  lock.unlock();
-  publish_records(store, target);
+  staged_targets_.insert(target);
+}
+
+void HistoryPublisher::publish_staged_records(storage::ReplicatedStore& store) {
+  for (const Path& target : std::exchange(staged_targets_, {})) publish_records(store, target);
 }
 
 void HistoryPublisher::start_delivery(const Path& target, const std::shared_ptr<Record>& record) {
@@ -234,18 +239,28 @@ void HistoryPublisher::publish_records(storage::ReplicatedStore& store, const Pa
   while (true) {
     std::unique_lock lock(*monitor_);
     auto& records = histories_.at(target).unpublished_records;
-    if (records.empty() || records.front()->missing_piece_count != 0) return;
-    const std::shared_ptr<Record> record = std::move(records.front());
-    records.pop_front();
+    std::vector<history::StagedRecord> batch;
+    for (const std::shared_ptr<Record>& record : records) {
+      if (record->missing_piece_count != 0 || batch.size() == max_batch_size) break;
+      batch.push_back({context_.directories.get_staging_path(target, record->stored.position), record->stamp});
+    }
+    if (batch.empty()) return;
+    const std::string path = records.front()->stored.path;
     lock.unlock();
-    const Path staging_path = context_.directories.get_staging_path(target, record->stored.position);
-    retry_while_full(store, record->stored.path, [&] {
+    std::size_t published_count = 0;
+    retry_while_full(store, path, [&] {
       fence_.confirm_directory(store, target.parent_path());
-      HistoryStore(context_.disk, target).append_record(staging_path, record->stamp);
+      published_count = HistoryStore(context_.disk, target).append_records(batch);
     });
-    context_.directories.remove_entry(staging_path.parent_path());
-    // The copies of a store on this machine's own disk protect it from the loss of the machine, until the run ends.
-    if (record->version && context_.is_shared(record->stored.path, target)) catalog_.release_copies(*record->version);
+    for (const history::StagedRecord& published : std::span(batch).first(published_count)) {
+      lock.lock();
+      const std::shared_ptr<Record> record = std::move(records.front());
+      records.pop_front();
+      lock.unlock();
+      context_.directories.remove_entry(published.staging_path.parent_path());
+      // The copies of a store on this machine's own disk protect it from the loss of the machine, until the run ends.
+      if (record->version && context_.is_shared(path, target)) catalog_.release_copies(*record->version);
+    }
   }
 }
 

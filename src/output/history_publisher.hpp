@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "history/history_store.hpp"
 #include "output/delivery_pool.hpp"
@@ -31,8 +32,10 @@ class HistoryPublisher {
 
   /// The launch at `position` appends a record. Call it before the next such launch.
   void expect_record(std::uint64_t position);
-  /// For one thread. `report` is complete. The record is published or has copies once all earlier ones are added too.
+  /// For one thread. `report` is complete. The record is staged or has copies once all earlier ones are added too.
   void add_record(storage::ReplicatedStore& store, storage::OutputReport report);
+  /// For that thread. Publishes the staged records, which share their fsyncs.
+  void publish_staged_records(storage::ReplicatedStore& store);
   void apply_changes(std::span<const files::OutputChange> changes);
   /// Adds the marks of the checkpoint at `position` to the catalog.
   void mark_checkpoint(std::uint64_t position);
@@ -79,6 +82,7 @@ class HistoryPublisher {
   OutputFence& fence_;
   Monitor& fence_monitor_;  ///< Also held during each change of a store.
   const bool is_new_branch_;
+  std::set<Path> staged_targets_;  ///< Since the last publish_staged_records(). For the thread of add_record().
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;

@@ -302,15 +302,17 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
   apply_program_changes();  // A later version must not supersede one that the program has renamed.
   superseded_packs_.add_references(reports, catalog_.get_written_position());
   const bool has_staged_files = std::ranges::any_of(reports, &OutputReport::is_staged);
+  std::uint64_t task_count = 0;
   for (OutputReport& report : reports) {
     const auto [entry, is_first] = partial_directories_.try_emplace(report.record.position);
     OutputReport& merged = entry->second;
     is_first ? void(merged = std::move(report)) : merge_part(merged, std::move(report));
     if (merged.written_point_count != merged.record.point_count) continue;
-    const std::uint64_t task_count = std::max<std::uint64_t>(1, merged.written_point_count);
+    task_count += std::max<std::uint64_t>(1, merged.written_point_count);
     add_output(store, std::move(partial_directories_.extract(entry).mapped()));
-    added_task_count_ += task_count;
   }
+  histories_.publish_staged_records(store);
+  added_task_count_ += task_count;
   if (has_staged_files) remove_markers(kept_marker_count_);
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
@@ -333,6 +335,7 @@ void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try
 
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   if (!report.record.history_stamp.empty()) return histories_.add_record(store, std::move(report));
+  histories_.publish_staged_records(store);  // This output may replace their store.
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
   if (report.is_replicated) inherit_mode(target, report.record);
   if (report.is_replicated && report.record.modification_time == 0)

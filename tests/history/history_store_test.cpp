@@ -21,7 +21,7 @@ std::string format_chunk(double time, char version) { return fmt::format("{}{}",
 
 class HistoryStoreTest : public ::testing::Test {
  protected:
-  void append_record(double time, double previous_time, char version) {
+  StagedRecord stage_record(const Path& path, double time, double previous_time, char version) {
     zarr::Array level{.name = "level", .data_type = "<f8", .shape = {4}, .chunk_shape = {2}, .compressor = "blosc"};
     const zarr::Array depth{.name = "depth", .data_type = "<f8", .shape = {4}, .chunk_shape = {4}};
     level.record = {.dimension = time_name};
@@ -34,10 +34,27 @@ class HistoryStoreTest : public ::testing::Test {
     RecordStamp stamp{time, 0, previous_time};
     for (const DirectoryPart::File& file : part.files) stamp.hash += hash_member(file.name, file.bytes);
     part.files.insert(part.files.end(), {{metadata_name, metadata}, {"depth/0", "constant"}});
-    disk.remove(staging_path);
-    output::write_directory_part(disk, staging_path, part);
-    output::sync_all_members(disk, staging_path);
-    HistoryStore(disk, store_path).append_record(staging_path, stamp);
+    disk.remove(path);
+    output::write_directory_part(disk, path, part);
+    output::sync_all_members(disk, path);
+    return {path, stamp};
+  }
+
+  void append_record(double time, double previous_time, char version) {
+    HistoryStore(disk, store_path)
+        .append_record(staging_path, stage_record(staging_path, time, previous_time, version).stamp);
+  }
+
+  /// Offers a record for each of `times` at once, after the record of time 0. Returns how many the store takes.
+  std::size_t append_batch(const std::vector<double>& times) {
+    std::vector<StagedRecord> records;
+    for (const double time : times) {
+      records.push_back(stage_record(fmt::format("/batch-{}", records.size()), time,
+                                     records.empty() ? 0 : records.back().stamp.time, 'a'));
+    }
+    const std::size_t count = HistoryStore(disk, store_path).append_records(records);
+    for (const StagedRecord& record : records) disk.remove(record.staging_path);
+    return count;
   }
 
   /// A run of `record_count` records, which differ from those of the first run from time 2 on.
@@ -96,6 +113,37 @@ TEST_F(HistoryStoreTest, EveryIntermediateStateIsCompleteAndCanBeContinued) {
     run_program(3, 'b');
     ASSERT_EQ(disk.get_visible_snapshot(), expected);
   }
+}
+
+TEST_F(HistoryStoreTest, ABatchIsPublishedOnceAndEveryIntermediateStateCanBeContinued) {
+  run_program(5, 'a');
+  const DiskSnapshot expected = disk.get_visible_snapshot();
+  disk.restore_snapshot({});
+  run_program(1, 'a');
+  std::vector<DiskSnapshot> states;
+  int publication_count = 0;
+  disk.set_rename_observer([&](const Path& target) {
+    publication_count += target.filename() == metadata_name ? 1 : 0;
+    states.push_back(disk.get_visible_snapshot());
+    states.push_back(disk.get_durable_snapshot());
+  });
+  EXPECT_EQ(append_batch({1, 2, 3, 4}), 4U);
+  disk.set_rename_observer([](const Path&) {});
+  EXPECT_EQ(publication_count, 1);
+  EXPECT_EQ(disk.get_visible_snapshot(), expected);
+  for (const DiskSnapshot& state : states) {
+    expect_complete_records(state);
+    disk.restore_snapshot(state);
+    append_batch({1, 2, 3, 4});
+    run_program(5, 'a');
+    ASSERT_EQ(disk.get_visible_snapshot(), expected);
+  }
+}
+
+TEST_F(HistoryStoreTest, ABatchEndsBeforeATimeThatDoesNotIncrease) {
+  run_program(1, 'a');
+  EXPECT_EQ(append_batch({1, 2, 2, 3}), 2U);
+  EXPECT_EQ(HistoryStore(disk, store_path).read_time_range().value().last, 2);
 }
 
 TEST_F(HistoryStoreTest, AnAppendedRecordIsDurable) {
