@@ -9,6 +9,8 @@ from .scenario import Scenario
 from .trees import describe_difference, read_tree
 from .verdict import Verdict
 
+REFERENCE_TIMEOUT_SECONDS = 40
+
 
 @dataclasses.dataclass
 class Result:
@@ -37,7 +39,8 @@ def run_program(
     if prepare:
         prepare(directory)
     if options is not None:
-        launcher = [scenario.reprise, "run", "--quiet", "--workers", "1", "--run-directory", run_directory]
+        launcher = [scenario.reprise, "run", "--quiet", "--run-directory", run_directory]
+        launcher += [] if "--workers" in options else ["--workers", "1"]
         command = [*launcher, *options.split(), "--", *command]
     process = scenario.start_process(command, directory)
     if during:
@@ -52,7 +55,7 @@ def run_reference_program(
     options: str | None = None,
     prepare: Callable[[Path], None] | None = None,
 ) -> Result:
-    result = run_program(scenario, command, options, prepare)
+    result = run_program(scenario, command, options, prepare, timeout_seconds=REFERENCE_TIMEOUT_SECONDS)
     require(result.status == 0, f"the reference run ended with status {result.status}: {result.error[-300:]}")
     return result
 

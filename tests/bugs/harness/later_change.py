@@ -27,15 +27,6 @@ def check_changing_input(scenario: Scenario, kind: str, should_wait: bool) -> Ve
     return is_right, f"{expected_output!r} for {kind}", process.describe_result()
 
 
-def compare_with_sequential_run(scenario: Scenario, worker_count: int = 3, timeout_seconds: float = 60) -> Verdict:
-    """Runs the case's model.py, with the argument `trigger` or `control`, on two nodes and with --sequential."""
-    command = [PYTHON, scenario.copy_source("model.py"), "control" if scenario.is_control else "trigger"]
-    expected = scenario.run_sequential(command)
-    directory = scenario.create_directory("parallel")
-    actual = scenario.complete_run(f"--nodes 2 --workers {worker_count}", command, directory, timeout_seconds)
-    return actual.result == expected.result, expected.describe_result(), actual.describe_result()
-
-
 def check_scratch_directories(scenario: Scenario, source_name: str) -> Verdict:
     """Tasks create and enter directories. That must stop with several workers, and be exact with the stated remedy."""
     command = [PYTHON, scenario.copy_source(source_name)]

@@ -19,7 +19,7 @@ def run_solver(tile: Read) -> int:
 
 
 def compress_log() -> int:
-    return subprocess.call(["gzip", "steps.log"])
+    return subprocess.call(["gzip", "--no-name", "steps.log"])
 
 
 runtime = reprise.Runtime()
