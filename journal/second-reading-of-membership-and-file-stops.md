@@ -1,7 +1,7 @@
 # Second reading of the membership tests and the new file stops
 
 This covers each existing test that changed from b18afecd to 7a3f4e69, and the new `MembershipTest`. No test was deleted.
-The verdicts come from reading alone. The repairs of pipes-fifo-with-outside-reader-hangs, the changelog and check-current-toolchain.sh were made afterwards, and the others remain.
+The verdicts come from reading alone. The repairs of pipes-fifo-with-outside-reader-hangs, the changelog and check-current-toolchain.sh were made afterwards, and then those of the FIFO controls, `SeparateDisksTest` and the container cases. The others remain.
 
 ## Weaker tests
 

@@ -46,7 +46,7 @@ class FileServer {
   void stop_serving();
   /// The role in which the program has ended. Call this after stop_serving().
   [[nodiscard]] const ViewRole& get_final_role() const { return role_; }
-  /// See FileView::uncertain_path. Call this after stop_serving().
+  /// See FileView::get_uncertain_path(). Call this after stop_serving().
   [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.get_uncertain_path()); }
   /// Call this after stop_serving(), once the run has ended in `final_epoch`. Throws Error.
   void finish_run(std::uint64_t final_epoch, bool has_succeeded);

@@ -195,7 +195,7 @@ void RealFiles::move_file(const std::string& location, const std::string& path) 
   mark_directory(path);
   if (read_attributes(location).kind == FileKind::symlink && journal_.find_version(path, 0) == nullptr) {
     // Only outputs have had this path. A repeat of their launches must not follow the link.
-    keep_version(view_, {{}, path, FileSource::original, "", path}, {0, 0});
+    keep_version(view_, {{}, path, FileSource::original, "", path}, {.end_position = 0, .expiry_position = 0});
     journal_.prepare_sync()();
   }
   prepare_removal(path);

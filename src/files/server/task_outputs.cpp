@@ -373,7 +373,10 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
                             file.version > view_.get_output_resolver().get_published_position();
     if (should_keep_versions &&
         ((is_used && !is_pending) || is_noticeable || is_task_input || file.first_path != file.path))
-      keep_tree(view_, file, {output.position, output.position, is_loaded || has_changed_mode});
+      keep_tree(view_, file,
+                {.end_position = output.position,
+                 .expiry_position = output.position,
+                 .needs_content = is_loaded || has_changed_mode});
     is_observed |= is_noticeable && usages_.is_listed(get_parent_path(file.path));
     is_observed |= is_used || is_task_input;
     if (!should_keep_versions && is_noticeable && !file.is_kept && usages_.use_path(file.path).is_read_by_program)

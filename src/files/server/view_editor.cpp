@@ -110,7 +110,12 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   }
   if (!file.is_versioned()) return;
   const std::uint64_t position = access.caller.position;
-  keep_version(view_, file, {position, is_moved ? max_position : position, is_moved, is_temporary, false, true});
+  keep_version(view_, file,
+               {.end_position = position,
+                .expiry_position = is_moved ? max_position : position,
+                .needs_content = is_moved,
+                .is_temporary = is_temporary,
+                .is_changed_by_program = true});
   // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
   // result either way, and the next checkpoint syncs the entries.
   const PathUsage& usage = usages_.use_path(file.first_path);
@@ -404,7 +409,12 @@ void ViewEditor::keep_original(const std::string& path, const OverlayEntry& chan
   if (journal_.get_recent_epochs().size() > 1 && change.source == FileSource::program)
     back_up_file(view_, path, change.location);
   FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
-  keep_version(view_, original, {0, 0, true, change.is_temporary, false, change.source == FileSource::program});
+  keep_version(view_, original,
+               {.end_position = 0,
+                .expiry_position = 0,
+                .needs_content = true,
+                .is_temporary = change.is_temporary,
+                .is_changed_by_program = change.source == FileSource::program});
 }
 
 void ViewEditor::keep_absent_originals() {
@@ -524,7 +534,7 @@ void ViewEditor::link_tree(const FileState& file) {
     if (read_attributes(file.path) == file) return;
     back_up_file(view_, file.path, file.location);
     real_files_.prepare_removal(file.path);  // Before the temporary file of link_version() changes the store.
-    // Compressors refuse a file that has a second link. FileView::keep_version() separates only the others at a read.
+    // Compressors refuse a file that has a second link. keep_version() separates only the others at a read.
     const KeptVersion* kept = journal_.find_version(file.first_path, file.version);
     return link_version(file, file.path, kept != nullptr && kept->is_permanent);
   }
