@@ -5,6 +5,8 @@ Trigger: Each node has its own host name and its own mount at `disk`. Node 0 is 
 Control: No node is lost.
 """
 
+import os
+
 from harness.processes import kill_all, wait_for_all, wait_until
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
@@ -17,6 +19,8 @@ def check_takeover(scenario: Scenario) -> Verdict:
     disks = [scenario.create_directory(f"disk-{node}") for node in range(3)]
     (disks[0] / "log").write_text("old\n")
     command = [PYTHON, scenario.copy_source("model.py"), disk / "log"]
+    # A recovery takes fewer than three look-ups for no wait, and would refuse the gate as an added input.
+    os.environ["REPRISE_DIRECT_PATHS"] = str(work / "gate")
     processes = []
     for node in range(3):
         script = f'hostname host-{node} && mount --bind {disks[node]} {disk} && exec "$@"'
