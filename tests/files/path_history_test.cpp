@@ -4,7 +4,10 @@
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
 #include <random>
+#include <utility>
 
 #include "cluster/run_observer.hpp"
 #include "files/server/legacy_histories.hpp"

@@ -5,6 +5,8 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <functional>
+
 #include "files/output_hash.hpp"
 #include "files/server/system_files.hpp"
 #include "identity/file_hash.hpp"

@@ -15,6 +15,16 @@
 namespace reprise::files {
 
 /// Serves the file calls of one program and its descendants, on a thread of its agent. Thread-safe.
+///
+/// A path call, such as an `open`, takes these steps:
+///
+///  1. The preloaded library sends it as an Operation with its Caller, unless is_system_path() applies.
+///  2. This class makes the path absolute, and checks that a task still has the context of its launch.
+///  3. FileView resolves the path to a FileState, as of the caller's position.
+///  4. FileCalls carries out the call. For an `open`, see OpenRoute.
+///  5. ViewEditor applies a change: to the real files if ViewRole::is_writer(), and otherwise to private copies.
+///
+/// The other requests come from the runtime, for TaskOutputs, CheckpointOutputs and InputRecords.
 class FileServer {
  public:
   struct Failure {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <random>
+#include <utility>
 
 #include "files/server/file_view.hpp"
 #include "files/server/system_files.hpp"

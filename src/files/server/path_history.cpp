@@ -3,7 +3,9 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <cstdlib>
 
 namespace reprise::files {
 namespace {
