@@ -12,6 +12,7 @@
 #include "checkpoint/format.hpp"
 #include "encoding/cf_time.hpp"
 #include "history/history_store.hpp"
+#include "runtime/grid_chunk.hpp"
 #include "runtime/record_points.hpp"
 #include "runtime/time_means.hpp"
 #include "zarr/chunk_writer.hpp"
@@ -24,11 +25,11 @@ struct AppendedArray : zarr::Array {
   bool is_narrowed = false;  ///< From double to single precision.
   bool is_mean = false;
   std::string missing_marker{};  ///< The _FillValue of a mean, in double precision.
-  std::string cell_mask{};       ///< Encoded, or empty if the field has every cell.
+  std::string omitted_value{};   ///< The stored scalar of a cell in an omitted tile.
   PointRange points{};
   static auto get_fields(auto& self) {
     return std::tie(self.name, self.data_type, self.shape, self.chunk_shape, self.is_constant, self.is_narrowed,
-                    self.is_mean, self.missing_marker, self.cell_mask, self.points.first, self.points.count);
+                    self.is_mean, self.missing_marker, self.omitted_value, self.points.first, self.points.count);
   }
 };
 
@@ -64,6 +65,15 @@ constexpr std::size_t record_chunk_bytes = std::size_t{4} << 20;
 /// xarray reads the whole time coordinate when it opens a store.
 constexpr std::size_t times_per_chunk = 4096;
 constexpr const char* bounds_name = "time_bounds";
+
+struct AppendClosure {
+  std::shared_ptr<detail::StagedConstants> constants;
+  std::vector<std::shared_ptr<const GhostLayout>> grids{};  ///< For each array, that of find_unordered_grid().
+};
+
+const AppendClosure& get_append_closure(const TaskContext& context) {
+  return *static_cast<const AppendClosure*>(context.get_closure());
+}
 
 /// View 0 only places the point. One view for each array follows, and then the duration of each mean.
 constexpr std::size_t first_array_view = 1;
@@ -115,8 +125,10 @@ std::string encode_chunk(const TaskContext& context, const storage::AppendArgume
   if (array.is_mean || array.is_narrowed)
     bytes = buffer = convert_elements(context, index, array, arguments.arrays.size());
   const std::size_t element_size = context.access_types[index].element.size / (array.is_narrowed ? 2 : 1);
-  if (!array.cell_mask.empty())
-    bytes = buffer = expand_masked_chunk(array, chunk, array.cell_mask, bytes, element_size);
+  if (const auto& grid = get_append_closure(context).grids[array_index]) {
+    const auto [begin, end] = get_chunk_elements(array, chunk, element_size);
+    bytes = buffer = GridChunk(*grid, {begin, end}).arrange_values(bytes, element_size, array.omitted_value);
+  }
   if (bytes.size() != array.get_chunk_bytes())
     bytes = buffer = std::string(bytes).append(array.get_chunk_bytes() - bytes.size(), '\0');
   return zarr::compress_chunk(bytes, array.get_scalar_size());
@@ -126,7 +138,7 @@ void stage_record_part(const TaskContext& context) {
   auto& part = *static_cast<DirectoryPart*>(context.user_data);
   const auto encoded_arguments = context.get_arguments().first(context.get_arguments().size() - sizeof(void*));
   const auto arguments = storage::decode<storage::AppendArguments>(view_elements(encoded_arguments));
-  auto& constants = **static_cast<const std::shared_ptr<detail::StagedConstants>*>(context.get_closure());
+  detail::StagedConstants& constants = *get_append_closure(context).constants;
   const auto time = std::bit_cast<double>(arguments.time_bits);
   const auto contents = std::make_shared<std::deque<std::string>>();
   part.owner = contents;
@@ -174,7 +186,8 @@ storage::AppendedArray describe_appended_array(const detail::Frontend& frontend,
   // Coordinates are among the constants, and need their precision.
   array.is_narrowed = is_single_precision && !is_constant && array.data_type == "<f8";
   if (array.is_narrowed) array.data_type = "<f4";
-  array.cell_mask = encode_cell_mask(frontend, field.field, array);
+  if (find_masked_grid(frontend, field.field) != nullptr)
+    array.omitted_value = zarr::find_missing_marker(array).value_or("");
   zarr::choose_chunk_bytes(array, record_chunk_bytes);
   array.compressor = zarr::written_compressor;
   if (!is_constant) array.record = {.dimension = history::time_name};
@@ -211,8 +224,8 @@ ChunkAccesses assign_chunks(Runtime& runtime, detail::Frontend& frontend, std::s
   arguments.point_count = points.get_point_count();
   for (std::size_t index = 0; index < arrays.size(); ++index)
     arguments.arrays[index].points = points.get_ranges()[index];
-  ChunkAccesses chunks =
-      create_chunk_accesses(runtime, frontend, fields, arrays, points.get_ranges(), arguments.point_count, site);
+  ChunkAccesses chunks = create_chunk_accesses(runtime, frontend, fields, arrays, points.get_ranges(),
+                                               arguments.point_count, GridOrder::tiles, site);
   if (fields.empty()) return chunks;
   const auto count_elements = [&](const NamedField& field) {
     return frontend.registry.get_field(frontend.registry.find_field_key(field.field)).offsets.back();
@@ -230,7 +243,7 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
   frontend_->check_usable();
   std::vector<NamedField> fields = named_fields;
   fields.insert(fields.end(), options.constants.begin(), options.constants.end());
-  fields = arrange_grid_fields(*frontend_, std::move(fields));
+  fields = shape_grid_fields(*frontend_, std::move(fields));
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   storage::AppendArguments arguments{.time_bits = std::bit_cast<std::uint64_t>(time), .arrays = {}, .metadata = {}};
   std::vector<Handle> means;
@@ -256,6 +269,8 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
     chunks.accesses.push_back(
         {find_mean_duration(frontend_->registry, mean).value(), duration.handle, Privilege::read});
   if (!frontend_->staged_constants) frontend_->staged_constants = std::make_shared<detail::StagedConstants>();
+  const auto closure = std::make_shared<AppendClosure>(AppendClosure{frontend_->staged_constants});
+  for (const NamedField& field : fields) closure->grids.push_back(find_unordered_grid(*frontend_, field));
   const std::string encoded_arguments = storage::encode(arguments);
   flush_launches();
   const std::uint64_t position = frontend_->position;
@@ -264,7 +279,7 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
                   .arguments = std::as_bytes(std::span(encoded_arguments)),
                   .point_count = arguments.point_count,
                   .output_path = path,
-                  .closure = std::make_shared<std::shared_ptr<detail::StagedConstants>>(frontend_->staged_constants)},
+                  .closure = closure},
                  site);
   if (frontend_->context.outputs) frontend_->context.outputs->expect_history_record(position);
   for (const SubsetList list : chunks.lists) destroy(list, site);

@@ -120,8 +120,8 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
   }
 
   const std::vector ranges(fields.size(), PointRange{0, arguments.point_count});
-  const auto [accesses, lists] =
-      create_chunk_accesses(*this, *frontend_, fields, store.arrays, ranges, arguments.point_count, site);
+  const auto [accesses, lists] = create_chunk_accesses(*this, *frontend_, fields, store.arrays, ranges,
+                                                       arguments.point_count, GridOrder::array, site);
   std::string encoded_arguments = storage::encode(arguments);
   // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out.
   std::shared_ptr<const std::string> closure;

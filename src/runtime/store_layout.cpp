@@ -5,19 +5,21 @@
 
 #include "checkpoint/format.hpp"
 #include "runtime/cell_mask.hpp"
+#include "runtime/grid_chunk.hpp"
 
 namespace reprise {
 namespace {
 
-/// Returns the empty subset, and then that of each chunk.
-std::vector<Subset> create_chunk_subsets(detail::Frontend& frontend, const NamedField& field,
-                                         const zarr::Array& array) {
+/// Returns the empty subset, and then that of each chunk. With `tiled_grid`, they have the order of its tiles.
+std::vector<Subset> create_chunk_subsets(detail::Frontend& frontend, const NamedField& field, const zarr::Array& array,
+                                         const GhostLayout* tiled_grid) {
   std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
   const ElementOrder order(frontend, field);
-  const std::size_t length = array.get_chunk_length();
   for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
-    const ElementRange elements{chunk * length, std::min((chunk + 1) * length, array.get_element_count())};
-    subsets.push_back(register_subset(frontend, order.find_field_elements({&elements, 1})));
+    const ElementRange elements = get_chunk_elements(array, chunk, array.component_count * array.get_scalar_size());
+    subsets.push_back(register_subset(
+        frontend, tiled_grid != nullptr ? GridChunk(*tiled_grid, {elements.begin, elements.end}).list_elements()
+                                        : order.find_field_elements({&elements, 1})));
   }
   return subsets;
 }
@@ -76,27 +78,41 @@ std::string encode_cell_mask(const detail::Frontend& frontend, Handle field, con
   return storage::encode(storage::CellMask::create_for_grid(*grid, zarr::find_missing_marker(array).value_or("")));
 }
 
+ElementRange get_chunk_elements(const zarr::Array& array, std::size_t chunk, std::size_t element_size) {
+  const std::size_t length = array.get_chunk_bytes() / element_size;
+  const std::size_t element_count = array.get_scalar_count() * array.get_scalar_size() / element_size;
+  return {chunk * length, std::min((chunk + 1) * length, element_count)};
+}
+
 std::string expand_masked_chunk(const zarr::Array& array, std::size_t chunk, std::string_view mask,
                                 std::string_view elements, std::size_t element_size) {
-  const std::size_t length = array.get_chunk_bytes() / element_size;
-  const std::size_t cell_count = array.get_scalar_count() * array.get_scalar_size() / element_size;
-  return storage::decode<storage::CellMask>(mask).expand_elements(
-      {chunk * length, std::min((chunk + 1) * length, cell_count)}, elements, element_size);
+  return storage::decode<storage::CellMask>(mask).expand_elements(get_chunk_elements(array, chunk, element_size),
+                                                                  elements, element_size);
+}
+
+std::shared_ptr<const GhostLayout> find_unordered_grid(const detail::Frontend& frontend, const NamedField& field) {
+  const std::uint32_t key = frontend.registry.find_field_key(field.field);
+  if (key == 0 || !field.order.empty()) return nullptr;
+  const auto& layout = frontend.registry.get_field(key).ghost_layout;
+  return layout && !layout->get_axes().empty() ? layout : nullptr;
+}
+
+std::vector<NamedField> shape_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
+  for (NamedField& field : fields) {
+    if (field.shape.empty() && find_unordered_grid(frontend, field))
+      field.shape = get_grid_shape(frontend.registry.get_field(frontend.registry.find_field_key(field.field)));
+  }
+  return fields;
 }
 
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
+  fields = shape_grid_fields(frontend, std::move(fields));
   for (NamedField& field : fields) {
-    const std::uint32_t key = frontend.registry.find_field_key(field.field);
-    const GhostLayout* layout = key == 0 ? nullptr : frontend.registry.get_field(key).ghost_layout.get();
-    if (layout == nullptr || layout->get_axes().empty() || !field.order.empty()) continue;
+    const auto layout = find_unordered_grid(frontend, field);
+    if (!layout || layout->has_omitted_tiles()) continue;
     ViewShape whole;
-    std::vector<std::size_t> shape;
-    for (const GridAxis& axis : layout->get_axes()) {
-      whole.end[shape.size()] = static_cast<std::int64_t>(axis.cell_count);
-      shape.insert(shape.begin(), axis.cell_count);
-    }
-    if (field.shape.empty()) field.shape = shape;
-    if (layout->has_omitted_tiles()) continue;
+    for (std::size_t axis = 0; axis < layout->get_axes().size(); ++axis)
+      whole.end[axis] = layout->get_cuts(axis).back();
     std::vector<IndexRange> runs;
     layout->append_box(whole.begin, whole.end, runs);
     for (const IndexRange run : runs) field.order.push_back({run.begin, run.end});
@@ -109,9 +125,9 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
   if (key == 0) throw Error(fmt::format("the field of \"{}\" was destroyed or never created", field.name));
   const FieldEntry& entry = frontend.registry.get_field(key);
   std::size_t element_count = field.order.empty() ? entry.offsets.back() : 0;
-  if (find_masked_grid(frontend, field.field) != nullptr) {
-    if (!field.order.empty())
-      throw Error(fmt::format("\"{}\" is on a grid with omitted tiles, so it cannot have an order", field.name));
+  if (find_masked_grid(frontend, field.field) != nullptr && !field.order.empty())
+    throw Error(fmt::format("\"{}\" is on a grid with omitted tiles, so it cannot have an order", field.name));
+  if (find_unordered_grid(frontend, field)) {
     element_count = 1;
     for (const std::size_t length : get_grid_shape(entry)) element_count *= length;
   }
@@ -154,14 +170,15 @@ zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField 
 
 ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
                                     std::span<const zarr::Array> arrays, std::span<const PointRange> ranges,
-                                    std::size_t point_count, CallSite site) {
+                                    std::size_t point_count, GridOrder grid_order, CallSite site) {
   const auto get_layout = [&](std::size_t index) {
     return std::tuple(arrays[index].get_element_count(), arrays[index].get_chunk_length(),
-                      find_masked_grid(frontend, fields[index].field));
+                      find_unordered_grid(frontend, fields[index]));
   };
   ChunkAccesses chunks;
   for (std::size_t first = 0, index = 0; first < fields.size(); first = index) {
-    const std::vector<Subset> subsets = create_chunk_subsets(frontend, fields[first], arrays[first]);
+    const auto tiled_grid = grid_order == GridOrder::tiles ? find_unordered_grid(frontend, fields[first]) : nullptr;
+    const std::vector<Subset> subsets = create_chunk_subsets(frontend, fields[first], arrays[first], tiled_grid.get());
     for (;
          index < fields.size() && get_layout(index) == get_layout(first) && fields[index].order == fields[first].order;
          ++index) {

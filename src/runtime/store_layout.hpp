@@ -27,10 +27,16 @@ std::vector<std::size_t> get_grid_shape(const FieldEntry& field);
 const GhostLayout* find_masked_grid(const detail::Frontend& frontend, Handle field);
 /// Returns the encoded CellMask with which a task reads or writes the `array` of `field`, or nothing if it needs none.
 std::string encode_cell_mask(const detail::Frontend& frontend, Handle field, const zarr::Array& array);
+/// The elements that `chunk` has of `array`. An array in the arguments of a task lacks its component count.
+ElementRange get_chunk_elements(const zarr::Array& array, std::size_t chunk, std::size_t element_size);
 /// Returns the elements of `chunk` of `array`, given those that a field with the encoded `mask` has of it.
 std::string expand_masked_chunk(const zarr::Array& array, std::size_t chunk, std::string_view mask,
                                 std::string_view elements, std::size_t element_size);
 
+/// Returns the grid of `field` if it has one and no order, and otherwise null.
+std::shared_ptr<const GhostLayout> find_unordered_grid(const detail::Frontend& frontend, const NamedField& field);
+/// Gives each field of a grid that has no order the shape of the grid, unless it has one.
+std::vector<NamedField> shape_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields);
 /// Gives each field of a grid that has no order the order of the whole grid, and its shape unless it has one.
 /// A grid with omitted tiles gets no order.
 std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields);
@@ -57,10 +63,13 @@ struct PointRange {
   bool operator==(const PointRange&) const = default;
 };
 
+/// How a point sees a chunk of a grid that has no order: as the array has it, or as GridChunk::list_elements().
+enum class GridOrder : std::uint8_t { array, tiles };
+
 /// `ranges` has an entry for each array.
 ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend, std::span<const NamedField> fields,
                                     std::span<const zarr::Array> arrays, std::span<const PointRange> ranges,
-                                    std::size_t point_count, CallSite site);
+                                    std::size_t point_count, GridOrder grid_order, CallSite site);
 
 /// The chunk of `array` that `point` of such a launch reads, if it reads one.
 inline std::optional<std::size_t> find_point_chunk(const zarr::Array& array, std::size_t point, PointRange range) {
