@@ -9,6 +9,8 @@ constexpr std::size_t max_open_round_count = 3;
 /// Shorter tasks of a tile count as this long. They may become long at any launch, and a stop then waits for all those
 /// that the foremost node has passed.
 constexpr Duration min_task_duration = 200us;
+/// After two migrations within this time, a third is likely.
+constexpr Duration execution_bound_duration = 10s;
 
 /// The time between rounds. On many nodes, a round costs the inner nodes of the tree more.
 Duration get_round_duration(std::uint32_t node_count, bool uses_sockets) {
@@ -45,11 +47,20 @@ void SkewLimiter::record_task_type(const TaskType& task) {
   short_round_count_ = 2 * max_open_round_count + 1;
 }
 
+bool SkewLimiter::should_bound_execution() {
+  if (engine_.get_messenger().needs_socket_polls()) return false;
+  const Duration now = stream_.context.clock->get_coarse_time();
+  for (; map_version_ < stream_.tile_map.get_version(); ++map_version_) migration_times_ = {migration_times_[1], now};
+  return migration_times_[0] && now < *migration_times_[0] + execution_bound_duration;
+}
+
 void SkewLimiter::start_round() {
+  const bool is_fence = should_bound_execution();
   ++unblocked_round_count_;
   if (intervals_.front() == 0) {
-    unblocked_round_count_ = 0;
     engine_.get_executor().run_until([this] { return intervals_.front() != 0; });
+    // Fences block every node, which costs nothing to one that still has operations.
+    if (!is_fence || engine_.get_executor().is_drained()) unblocked_round_count_ = 0;
     engine_.get_executor().flush_before_return();
   }
   next_position_ = stream_.position + (short_round_count_ != 0 ? get_min_interval(stream_) : intervals_.front());
@@ -59,6 +70,7 @@ void SkewLimiter::start_round() {
   const bool is_blocked = unblocked_round_count_ < max_open_round_count;
   engine_.start_collective(
       {.purpose = Collectives::Purpose::skew_limit,
+       .is_fence = is_fence,
        .contribute = [is_blocked] { return std::string(is_blocked ? "1" : "0"); },
        .merge = [](std::string& total, std::string_view part) { total = std::min(total, std::string(part)); },
        .finish =

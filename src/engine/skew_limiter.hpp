@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
+#include <optional>
 
 #include "engine/engine.hpp"
 
@@ -35,6 +37,10 @@ class SkewLimiter {
     Duration time{0};
   };
 
+  /// Whether a round waits for this node's earlier operations. The foremost node's issuing then stays close to the
+  /// slowest node's execution, so that the next tile map takes effect soon. That pays only while tiles keep moving,
+  /// since a longer lead hides latency, and lets the tasks of one tile run consecutively.
+  bool should_bound_execution();
   void start_round();
   /// On node 0, when a round is complete. Returns a number of positions.
   std::uint64_t choose_interval(const Completion& round, bool is_every_node_blocked);
@@ -46,6 +52,8 @@ class SkewLimiter {
   std::uint64_t unblocked_round_count_;  ///< Since this node last had to wait for a result.
   absl::flat_hash_set<std::uint64_t> task_name_hashes_;
   std::uint64_t short_round_count_ = 0;  ///< So many further rounds get the shortest interval.
+  std::uint64_t map_version_ = stream_.tile_map.get_version();
+  std::array<std::optional<Duration>, 2> migration_times_;  ///< Of the last two, the earlier first.
 
   // Node 0 only.
   std::deque<Completion> completions_;  ///< Of the latest rounds.

@@ -1,6 +1,7 @@
 // The runtime measures and moves tiles by itself. Tasks sleep, so that their durations do not depend on free cores.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
@@ -87,6 +88,60 @@ TEST_F(AutomaticPlacement, SpreadsTheBusyTilesOfEachPhase) {
     EXPECT_LE(std::max(count_tiles(node, 0, 9), count_tiles(node, 9, 18)), 5) << node;
   }
 }
+
+/// Needs no polls of sockets, like the transport between the nodes of one machine.
+class SocketFreeTransport final : public Transport {
+ public:
+  explicit SocketFreeTransport(std::shared_ptr<Transport> inner) : inner_(std::move(inner)) {}
+  void send(std::uint32_t destination, std::string_view frame) override { inner_->send(destination, frame); }
+  void poll(Duration timeout, const FrameHandler& handler) override { inner_->poll(timeout, handler); }
+  bool poll_shared(const FrameHandler& handler) override {
+    inner_->poll(Duration::zero(), handler);
+    return true;
+  }
+  void wake() override { inner_->wake(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return inner_->get_queued_bytes(); }
+
+ private:
+  std::shared_ptr<Transport> inner_;
+};
+
+std::atomic<int> executed_count;
+
+void count_execution(ReadWrite<Word> /*cells*/) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  ++executed_count;
+}
+
+/// The median number of tasks by which node 0's issuing leads execution, after `migration_count` early migrations.
+int measure_lead(std::uint64_t migration_count) {
+  constexpr int step_count = 1500;
+  ClusterConfig config = create_config(2);
+  config.configure_node = [=](NodeContext& context) {
+    context.transport = std::make_shared<SocketFreeTransport>(context.transport);
+    context.choose_tile_map = [=](TileMap map) {
+      if (map.get_version() < migration_count) map.set_homes(2, {map.get_home(1, 2), map.get_home(0, 2)});
+      return map;
+    };
+  };
+  executed_count = 0;
+  std::vector<int> leads;
+  run_cluster(config, [&](Node& node) {
+    const Partition tiles = node.runtime.create_partition(2, 2);
+    const auto field = node.runtime.create_field<Word>("field", tiles);
+    // Each migration ends before the next one is proposed.
+    for (int step = 0; step < 20; ++step)
+      node.runtime.wait(node.runtime.launch<mix_tile>(field[tiles[0]], field[tiles[1]], 0U, 0));
+    for (int step = 0; step < step_count; ++step) {
+      for (std::uint32_t tile = 0; tile < 2; ++tile) node.runtime.launch<count_execution>(field[tiles[tile]]);
+      if (node.index == 0 && step >= step_count / 2) leads.push_back(2 * step - executed_count);
+    }
+  });
+  std::ranges::sort(leads);
+  return leads[leads.size() / 2];
+}
+
+TEST(SkewLimiter, ShortensTheLeadOfIssuingAfterTheSecondMigration) { EXPECT_LT(2 * measure_lead(2), measure_lead(1)); }
 
 }  // namespace
 }  // namespace reprise::testing
