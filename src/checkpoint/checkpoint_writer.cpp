@@ -23,6 +23,12 @@ constexpr int min_interval_per_pacing_duration = 4;
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
+std::set<PackId> list_pack_ids(std::span<const Pack> packs) {
+  std::set<PackId> ids;
+  for (const Pack& pack : packs) ids.insert(pack.id);
+  return ids;
+}
+
 template <class T>
 void append_all(std::vector<T>& target, const std::vector<T>& source) {
   target.insert(target.end(), source.begin(), source.end());
@@ -113,6 +119,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   are_inherited_packs_verified_ = report.is_complete;
   for (Pack& pack : manifest.packs) pack = inherited_packs_.at(pack.id);
   retention_.set_resumed_checkpoint(options_.resume_record.value(), manifest);
+  if (report.is_complete) recently_verified_ids_ = list_pack_ids(manifest.packs);
   remove_retained_checkpoints(manifest);
   if (report.is_complete) commit_manifest(std::move(manifest));
 }
@@ -238,7 +245,8 @@ void CheckpointWriter::repair_retained_packs(std::span<Pack* const> packs) {
   for (Pack* pack : packs) {
     // The loss of an older checkpoint must not hold up this one.
     if (may_lack_copies(*pack)) replicator_.repair_surviving_pack(*pack);
-    // Most runs keep only the previous checkpoint, and only until the next one.
+    // Most runs keep only the previous checkpoint, and only until the next one. Node 0 then contacts no holder.
+    if (options_.kept_checkpoint_count == 1 && recently_verified_ids_.contains(pack->id)) continue;
     if (pack->id.epoch != options_.epoch || pack->position < committed_position_) older_packs.push_back(pack);
   }
   scrubber_.scrub_packs(older_packs);
@@ -256,6 +264,7 @@ void CheckpointWriter::write_own_manifest(Manifest& manifest) {
 }
 
 bool CheckpointWriter::commit_manifest(Manifest manifest) {
+  std::set<PackId> own_ids = list_pack_ids(manifest.packs);
   CommitRecord record{options_.epoch, id_, "",
                       retention_.add_retained_checkpoints(
                           id_, manifest, std::bind_front(&CheckpointWriter::repair_retained_packs, this))};
@@ -273,6 +282,8 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
                                  store_.has_diverted_copies(location.packs);
   record.manifest_location = nlohmann::json(location).dump();
   retention_.add_checkpoint(record, manifest);
+  own_ids.merge(list_pack_ids(location.packs));
+  recently_verified_ids_ = std::move(own_ids);
   options_.observer->commit_checkpoint(record);
   return true;
 }

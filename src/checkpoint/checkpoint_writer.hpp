@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -79,7 +80,8 @@ class CheckpointWriter {
   LogWriter log_;
   Retention retention_;
   RetentionScrubber scrubber_{platform_.get_clock(), store_, replicator_};
-  std::uint64_t committed_position_ = 0;  ///< Of the last commit of this epoch.
+  std::uint64_t committed_position_ = 0;    ///< Of the last commit of this epoch.
+  std::set<PackId> recently_verified_ids_;  ///< The packs that the latest commit or repair has written or verified.
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;
   std::shared_ptr<const std::string> log_tail_;

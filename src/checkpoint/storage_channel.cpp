@@ -62,7 +62,7 @@ std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers
 std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> servers, const Request& request,
                                                  std::string_view data) {
   sleep_for(Duration::zero());  // Forgets the connections that were closed while idle.
-  while (connections_.size() > max_idle_connections) close_connection(connections_.begin()->second);
+  close_idle_connections();
 
   const std::string header = encode_request(request);
   std::map<ConnectionId, PendingRequest> pending;
@@ -221,7 +221,7 @@ std::optional<ConnectionEvent> StorageChannel::receive_until(Duration deadline) 
     } else if (event->kind == ConnectionEvent::Kind::frame) {
       return event;
     } else if (event->kind == ConnectionEvent::Kind::closed) {
-      std::erase_if(connections_, [&](const auto& entry) { return entry.second == event->connection; });
+      std::erase_if(connections_, [&](const auto& entry) { return entry.second.id == event->connection; });
       return event;
     }
   }
@@ -229,13 +229,24 @@ std::optional<ConnectionEvent> StorageChannel::receive_until(Duration deadline) 
 
 ConnectionId StorageChannel::get_connection(const StoragePeer& server) {
   const std::pair key(server.id, server.address);
-  if (const auto entry = connections_.find(key); entry != connections_.end()) return entry->second;
-  return connections_.emplace(key, endpoint_.connect(server.address, server.id)).first->second;
+  auto entry = connections_.find(key);
+  if (entry == connections_.end())
+    entry = connections_.emplace(key, OpenConnection{endpoint_.connect(server.address, server.id)}).first;
+  entry->second.use_index = ++use_count_;
+  return entry->second.id;
 }
 
 void StorageChannel::close_connection(ConnectionId connection) {
   endpoint_.close(connection);
-  std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
+  std::erase_if(connections_, [&](const auto& entry) { return entry.second.id == connection; });
+}
+
+// A server discards an incomplete upload when its connection closes, so the most recently used ones must stay.
+void StorageChannel::close_idle_connections() {
+  while (connections_.size() > max_idle_connections) {
+    const auto get_use_index = [](const auto& entry) { return entry.second.use_index; };
+    close_connection(std::ranges::min_element(connections_, {}, get_use_index)->second.id);
+  }
 }
 
 }  // namespace reprise::storage

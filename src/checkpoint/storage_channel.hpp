@@ -68,6 +68,11 @@ class StorageChannel {
     std::optional<NodeId> holder{};  ///< Set if `server` forwards the request to this node.
   };
 
+  struct OpenConnection {
+    ConnectionId id = 0;
+    std::uint64_t use_index = 0;  ///< `use_count_` at its latest request.
+  };
+
   /// Fails unless the reply passes `is_valid`.
   Reply read_copy(const Route& route, const Request& request, const ReplyValidator& is_valid);
   /// The holders of `pack` that are not among `peers`, or are avoided.
@@ -80,6 +85,7 @@ class StorageChannel {
   std::optional<ConnectionEvent> receive_until(Duration deadline);
   ConnectionId get_connection(const StoragePeer& server);
   void close_connection(ConnectionId connection);
+  void close_idle_connections();
 
   Clock& clock_;
   Duration request_timeout_;
@@ -88,7 +94,8 @@ class StorageChannel {
   std::map<NodeId, Duration> avoidance_end_times_;
   std::map<NodeId, std::string> unreachable_servers_;
   std::map<NodeId, StoragePeer> forwarders_;
-  std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
+  std::map<std::pair<NodeId, Address>, OpenConnection> connections_;
+  std::uint64_t use_count_ = 0;
   std::optional<NodeId> last_source_;     ///< The node at which search_copies() last succeeded.
   Route source_route_;                    ///< Of the latest read_copy().
   std::optional<Route> forwarded_route_;  ///< Set if the latest forwarded read has succeeded.
