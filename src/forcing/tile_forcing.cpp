@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 #include <thread>
@@ -11,19 +12,25 @@
 
 namespace reprise::forcing {
 
-TileForcing::TileForcing(std::shared_ptr<const ForcingSeries> series, std::vector<std::int64_t> indices)
-    : series_(std::move(series)), indices_(std::move(indices)) {
+TileForcing::TileForcing(std::shared_ptr<const ForcingSeries> series, std::span<const std::int64_t> indices)
+    : series_(std::move(series)), element_count_(indices.size()) {
   const zarr::Array& array = series_->get_file(series_->get_records().front().file_index).array;
   const std::size_t value_count = array.get_scalar_count() / array.shape.front();
-  for (const std::int64_t index : indices_) {
-    if (std::cmp_less(index, value_count)) continue;
-    throw Error(fmt::format("the index {} (counted from 0) is outside a record of \"{}\", which has {} values", index,
-                            array.name, value_count));
+  for (std::size_t element = 0; element < indices.size(); ++element) {
+    if (indices[element] < 0) continue;
+    const auto index = static_cast<std::size_t>(indices[element]);
+    if (index >= value_count) {
+      throw Error(fmt::format("the index {} (counted from 0) is outside a record of \"{}\", which has {} values", index,
+                              array.name, value_count));
+    }
+    if (element == 0 || index == 0 || indices[element - 1] != indices[element] - 1)
+      runs_.push_back({element, index, 0});
+    ++runs_.back().length;
   }
 }
 
 template <class Visitor>
-void TileForcing::for_each_element(const SeriesRecord& record, const Visitor& visit) const {
+void TileForcing::for_each_segment(const SeriesRecord& record, const Visitor& visit) const {
   const zarr::Array& array = series_->get_file(record.file_index).array;
   const std::size_t rank = array.shape.size();
   const std::size_t record_offset = record.index * (array.get_scalar_count() / array.shape.front());
@@ -37,17 +44,24 @@ void TileForcing::for_each_element(const SeriesRecord& record, const Visitor& vi
   }
   for (std::size_t dimension = 1; dimension < rank && array.is_column_major; ++dimension)
     scalar_strides[dimension] = scalar_strides[dimension - 1] * array.chunk_shape[dimension - 1];
-  for (std::size_t element = 0; element < indices_.size(); ++element) {
-    if (indices_[element] < 0) continue;
-    std::size_t rest = record_offset + indices_[element];
-    std::size_t chunk = 0;
-    std::size_t scalar = 0;
-    for (std::size_t dimension = rank; dimension-- != 0; rest /= array.shape[dimension]) {
-      const std::size_t coordinate = rest % array.shape[dimension];
-      chunk += coordinate / array.chunk_shape[dimension] * chunk_strides[dimension];
-      scalar += coordinate % array.chunk_shape[dimension] * scalar_strides[dimension];
+  const std::size_t row_length = array.shape.back();
+  const std::size_t chunk_width = array.chunk_shape.back();
+  for (Run run : runs_) {
+    while (run.length != 0) {
+      std::size_t rest = record_offset + run.index;
+      const std::size_t x = rest % row_length;
+      const std::size_t length =
+          array.is_column_major ? 1 : std::min({run.length, row_length - x, chunk_width - x % chunk_width});
+      std::size_t chunk = 0;
+      std::size_t scalar = 0;
+      for (std::size_t dimension = rank; dimension-- != 0; rest /= array.shape[dimension]) {
+        const std::size_t coordinate = rest % array.shape[dimension];
+        chunk += coordinate / array.chunk_shape[dimension] * chunk_strides[dimension];
+        scalar += coordinate % array.chunk_shape[dimension] * scalar_strides[dimension];
+      }
+      visit(run.element, chunk, scalar, length);
+      run = {run.element + length, run.index + length, run.length - length};
     }
-    visit(element, chunk, scalar);
   }
 }
 
@@ -55,10 +69,11 @@ TileForcing::LoadedRecord& TileForcing::get_record(std::size_t record_index) con
   const auto [entry, is_new] = records_.try_emplace(record_index);
   if (!is_new) return entry->second;
   const SeriesRecord& record = series_->get_records()[record_index];
-  for_each_element(record, [&, &chunks = entry->second.chunks](std::size_t, std::size_t chunk, std::size_t) {
-    if (std::shared_ptr<CachedChunk>& cached = chunks[chunk]; !cached)
-      cached = series_->get_chunk(record.file_index, chunk);
-  });
+  for_each_segment(record,
+                   [&, &chunks = entry->second.chunks](std::size_t, std::size_t chunk, std::size_t, std::size_t) {
+                     if (std::shared_ptr<CachedChunk>& cached = chunks[chunk]; !cached)
+                       cached = series_->get_chunk(record.file_index, chunk);
+                   });
   return entry->second;
 }
 
@@ -70,15 +85,18 @@ std::shared_ptr<const std::vector<double>> TileForcing::get_values(std::size_t r
   const std::size_t scalar_size = file.array.get_scalar_size();
   std::map<std::size_t, const char*> contents;
   for (const auto& [chunk, cached] : loaded.chunks) contents[chunk] = cached->get_bytes().data();
-  std::string bytes(indices_.size() * scalar_size, '\0');
-  for_each_element(record, [&](std::size_t element, std::size_t chunk, std::size_t scalar) {
-    std::memcpy(&bytes[element * scalar_size], contents[chunk] + scalar * scalar_size, scalar_size);
+  std::string bytes(element_count_ * scalar_size, '\0');
+  for_each_segment(record, [&](std::size_t element, std::size_t chunk, std::size_t scalar, std::size_t length) {
+    std::memcpy(&bytes[element * scalar_size], contents[chunk] + scalar * scalar_size, length * scalar_size);
   });
-  std::vector<double> values(indices_.size());
+  std::vector<double> values(element_count_);
   cf::decode_numbers(bytes, file.array.encoding, file.packing, values);
-  for (std::size_t element = 0; element < values.size(); ++element) {
-    if (indices_[element] < 0) values[element] = std::nan("");
+  std::size_t gap_begin = 0;
+  for (const Run& run : runs_) {
+    std::fill(values.data() + gap_begin, values.data() + run.element, std::nan(""));
+    gap_begin = run.element + run.length;
   }
+  std::fill(values.data() + gap_begin, values.data() + values.size(), std::nan(""));
   return loaded.values = std::make_shared<std::vector<double>>(std::move(values));
 }
 

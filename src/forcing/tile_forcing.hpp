@@ -11,7 +11,7 @@ namespace reprise::forcing {
 class TileForcing {
  public:
   /// Element `i` of the tile has the row-major index `indices[i]` in a record. A negative index gives NaN.
-  TileForcing(std::shared_ptr<const ForcingSeries> series, std::vector<std::int64_t> indices);
+  TileForcing(std::shared_ptr<const ForcingSeries> series, std::span<const std::int64_t> indices);
 
   /// The values at a time are `(1 - weight) * before + weight * after`. Missing values are NaN.
   struct Bracket {
@@ -28,15 +28,24 @@ class TileForcing {
     std::shared_ptr<const std::vector<double>> values{};  ///< Null until they are needed.
   };
 
-  /// Calls `visit(element, chunk, index of the scalar in the chunk)` for the elements whose index is not negative.
+  /// Consecutive elements with consecutive indices in a record.
+  struct Run {
+    std::size_t element = 0;
+    std::size_t index = 0;
+    std::size_t length = 0;
+  };
+
+  /// Calls `visit(first element, chunk, index of its scalar in the chunk, length)` for each part of a run that is
+  /// contiguous in one chunk.
   template <class Visitor>
-  void for_each_element(const SeriesRecord& record, const Visitor& visit) const;
+  void for_each_segment(const SeriesRecord& record, const Visitor& visit) const;
   LoadedRecord& get_record(std::size_t record_index) const;
   std::shared_ptr<const std::vector<double>> get_values(std::size_t record_index) const;
   void start_reading_ahead(std::size_t record_index) const;
 
   const std::shared_ptr<const ForcingSeries> series_;
-  const std::vector<std::int64_t> indices_;
+  const std::size_t element_count_;
+  std::vector<Run> runs_;  ///< Of the elements whose index is not negative.
   mutable std::mutex mutex_;
   mutable std::map<std::size_t, LoadedRecord> records_;
 };
