@@ -209,5 +209,5 @@ On four cores of a machine with a load above 100, so they show only the order of
 | Node 0's packs then | 12.3 kB; 12.5 kB |
 | 2,000 such records without other work | 114 s |
 
-The last row is 57 ms for each record: node 0 syncs nine files and directories for each, and does not batch the waiting ones as the design
-proposed. The next steps for D1 are to keep `coastal` from computing and gathering its mesh at each record, and to move the wind's stress into the solver's kernel.
+The last row is 57 ms for each record: node 0 synced nine files and directories for each, and did not batch the waiting ones as the design
+proposed. [history-and-forcing-speed.md](history-and-forcing-speed.md) has the speed work that followed.

@@ -2,15 +2,17 @@
 // and Python make the same calls, and so print the same checksum and write the same store. This one also has loop
 // state.
 //
-// Usage: records-cpp STEP_COUNT RECORD_INTERVAL TILE_COUNT
+// With an EXIT_STATUS other than 0, the run stays unfinished, and keeps the copies of its records.
+//
+// Usage: records-cpp STEP_COUNT RECORD_INTERVAL TILE_COUNT [EXIT_STATUS]
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
 #include <reprise/reprise.hpp>
 
 int main(int argc, char** argv) {
-  if (argc != 4 || std::atoi(argv[2]) < 1) {
-    std::fprintf(stderr, "usage: records-cpp STEP_COUNT RECORD_INTERVAL TILE_COUNT\n");
+  if (argc < 4 || std::atoi(argv[2]) < 1) {
+    std::fprintf(stderr, "usage: records-cpp STEP_COUNT RECORD_INTERVAL TILE_COUNT [EXIT_STATUS]\n");
     return 2;
   }
   const int step_count = std::atoi(argv[1]), record_interval = std::atoi(argv[2]);
@@ -28,6 +30,7 @@ int main(int argc, char** argv) {
     runtime.append_fields("history.zarr", {{"wind", wind, {y.name, x.name}}, {"mean", mean, {y.name, x.name}}},
                           step + 1);
   }
-  runtime.request_checkpoint();
+  runtime.wait(runtime.request_checkpoint());
   std::printf("{\"checksum\": \"%016" PRIx64 "\"}\n", runtime.compute_checksum());
+  return argc > 4 ? std::atoi(argv[4]) : 0;
 }

@@ -9,7 +9,7 @@
 namespace reprise {
 
 /// Divides the chunks of a record among points, which run on as many nodes as possible. Consecutive arrays form a
-/// group, and a point has at most one chunk of each array of its group. See journal/history-design.md.
+/// group, and a point has at most one chunk of each array of its group. See journal/history-and-forcing-speed.md.
 class RecordPoints {
  public:
   /// Adds `arrays` in up to 16 groups, whose points each have about `bytes_per_point` or more.
