@@ -18,8 +18,6 @@ constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
 /// count.
 constexpr std::size_t max_kept_retained_count = 4;
 constexpr Duration max_repair_delay = std::chrono::seconds(10);
-constexpr Duration max_pacing_duration = std::chrono::seconds(1);
-constexpr int min_interval_per_pacing_duration = 4;
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
@@ -170,13 +168,7 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
         shard_writer.append_blob(std::string_view(*std::exchange(log_tail_, {})).substr(0, covered_log_tail_bytes_));
     manifest.metadata = shard_writer.append_blob(metadata);
   }
-  // The delay adds to the work that a failure repeats. A program waits for the other kinds.
-  const Duration now = platform_.get_clock().get_time();
-  const Duration interval = now - std::exchange(last_finish_time_, now);
-  if (id_.kind == CheckpointKind::automatic)
-    store_.start_pacing(std::min(max_pacing_duration, interval / min_interval_per_pacing_duration));
   const Shard shard = shard_writer.finish_shard(progress_);
-  store_.start_pacing(Duration::zero());
   ShardContents contents = shard_writer.take_contents();
   contents.own_directory = store_.get_own_directory();
 

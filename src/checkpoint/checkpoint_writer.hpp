@@ -71,7 +71,6 @@ class CheckpointWriter {
   ReplicatedStore store_;
   PackReplicator replicator_;
   CheckpointId id_;  ///< The checkpoint that began last, or else the resumed one.
-  Duration last_finish_time_ = platform_.get_clock().get_time();  ///< The latest call of finish_checkpoint().
   absl::flat_hash_map<NodeId, std::uint32_t> member_indices_;
   std::unique_ptr<Monitor> monitor_;
   ShardContents reusable_contents_;  ///< Guarded by monitor_.

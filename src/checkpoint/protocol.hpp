@@ -41,8 +41,7 @@ struct Request {
   std::string topic{};
   std::uint32_t sender = 0;
   bool is_compressed = false;  ///< The data of write_chunk, or of the reply to read_blocks, is from compress_data().
-  /// How long the reply to a write_chunk, except the pack's last, may wait for the server's IdleTimeGate. Another
-  /// request may wait as long for the end of the restores that the server is serving.
+  /// How long the request may wait for the end of the restores that the server is serving.
   std::uint32_t max_delay_milliseconds = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.operation, self.epoch, self.pack, self.blocks, self.index, self.topic, self.sender,

@@ -16,9 +16,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t max_blocks_per_request = 4096;
 /// One chunk is in flight to each holder, so halo frames wait behind no more. Its frame fits a buffer of 1 MiB.
 constexpr std::size_t chunk_bytes = std::size_t{1020} << 10;
-/// A holder delays its replies, so it cannot defer the first chunk.
-constexpr std::size_t first_paced_chunk_bytes = std::size_t{4} << 10;
-constexpr std::size_t min_paced_pack_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
@@ -211,11 +208,7 @@ std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> s
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (replies[index].is_success) remaining_servers.push_back(servers[index]);
     }
-    const bool is_paced = should_compress_ && pack.size > min_paced_pack_bytes && clock_.get_time() < pacing_end_time_;
-    if (is_paced) wait_for_idle_time();
-    request.max_delay_milliseconds = is_paced ? count_milliseconds_until(pacing_end_time_) : 0;
-    const std::string_view chunk = content.read_range(
-        request.index, is_paced && request.index == 0 ? buffer.first(first_paced_chunk_bytes) : buffer);
+    const std::string_view chunk = content.read_range(request.index, buffer);
     auto chunk_replies = channel_.call_all(remaining_servers, request,
                                            should_compress_ ? std::string_view(compress_data(chunk)) : chunk);
     auto chunk_reply = chunk_replies.begin();
@@ -229,13 +222,8 @@ std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> s
   return replies;
 }
 
-void ReplicatedStore::wait_for_idle_time() {
-  while (clock_.get_time() < pacing_end_time_ && !idle_time_gate_.try_pass())
-    channel_.sleep_for(IdleTimeGate::poll_interval);
-}
-
-std::uint32_t ReplicatedStore::count_milliseconds_until(Duration time) const {
-  return std::max(Duration::zero(), time - clock_.get_time()) / 1ms;
+std::uint32_t ReplicatedStore::get_max_delay_milliseconds() const {
+  return std::max(Duration::zero(), yield_end_time_ - clock_.get_time()) / 1ms;
 }
 
 bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified) {
@@ -254,7 +242,7 @@ bool ReplicatedStore::verify_copies(Pack& pack) {
   const std::vector<StoragePeer> servers = list_holders({&pack, 1});
   const Request request{.operation = Operation::verify_packs,
                         .epoch = options_.epoch,
-                        .max_delay_milliseconds = count_milliseconds_until(yield_end_time_)};
+                        .max_delay_milliseconds = get_max_delay_milliseconds()};
   const auto replies = channel_.call_all(servers, request, encode(std::vector{pack}));
   pack.holders.clear();
   for (std::size_t index = 0; index < servers.size(); ++index) {
@@ -312,9 +300,8 @@ bool ReplicatedStore::is_released(const Pack& pack) {
 
 Reply ReplicatedStore::download_pack(const Pack& pack) {
   std::string content;
-  const Request request{.operation = Operation::read_chunk,
-                        .pack = pack,
-                        .max_delay_milliseconds = count_milliseconds_until(yield_end_time_)};
+  const Request request{
+      .operation = Operation::read_chunk, .pack = pack, .max_delay_milliseconds = get_max_delay_milliseconds()};
   const std::vector<StoragePeer> peers = list_sources();
   const auto is_valid = [&](std::string_view first_chunk) {
     content = first_chunk;

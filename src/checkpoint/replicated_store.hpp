@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "checkpoint/idle_time_gate.hpp"
 #include "checkpoint/pack_content.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "checkpoint/storage_channel.hpp"
@@ -26,8 +25,6 @@ class ReplicatedStore {
 
   /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
   Reply add_copies(Pack& pack, PackContent& content);
-  /// For this long, copies that cross a network use only the idle time of both machines.
-  void start_pacing(Duration duration) { pacing_end_time_ = clock_.get_time() + duration; }
   /// For this long, the holders serve restores before the reads of verify_copies() and repair_copies().
   void start_yielding_to_restores(Duration duration) { yield_end_time_ = clock_.get_time() + duration; }
   /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.
@@ -105,9 +102,7 @@ class ReplicatedStore {
   bool has_enough_holders(const Pack& pack);
   std::vector<Reply> upload_pack(std::span<const StoragePeer> servers, const Pack& pack, PackContent& content);
   std::vector<Reply> upload_chunks(std::span<const StoragePeer> servers, const Pack& pack, const PackContent& content);
-  /// Returns once this machine has been idle, or at the end of start_pacing().
-  void wait_for_idle_time();
-  [[nodiscard]] std::uint32_t count_milliseconds_until(Duration time) const;
+  [[nodiscard]] std::uint32_t get_max_delay_milliseconds() const;
   /// Returns nothing unless this node's own copy has `blocks` intact.
   std::optional<std::string> read_own_copy(const Pack& pack, std::span<const Block> blocks);
   Reply download_pack(const Pack& pack);
@@ -129,8 +124,6 @@ class ReplicatedStore {
   bool has_diverted_outputs_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().
   std::map<NodeId, Duration> excluded_spares_;  ///< With the end of the exclusion.
-  IdleTimeGate idle_time_gate_{platform_};
-  Duration pacing_end_time_{0};
   Duration yield_end_time_{0};
   Path own_directory_;
   std::unique_ptr<char[]> chunk_buffer_;  ///< Uninitialized, so that unused pages cost no memory.

@@ -9,7 +9,6 @@
 #include <set>
 
 #include "checkpoint/block_relay.hpp"
-#include "checkpoint/idle_time_gate.hpp"
 #include "checkpoint/job_queue.hpp"
 #include "checkpoint/mailbox.hpp"
 #include "checkpoint/pack_file.hpp"
@@ -25,6 +24,7 @@ namespace {
 
 /// A restore counts as complete once it has requested no block for this long.
 constexpr Duration max_restore_request_gap = std::chrono::milliseconds(50);
+constexpr Duration delay_poll_interval = max_restore_request_gap / 5;
 
 class Server final : public StorageServer {
  public:
@@ -34,7 +34,6 @@ class Server final : public StorageServer {
         options_(std::move(options)),
         upload_token_(generate_token(platform)),
         endpoint_(platform, get_storage_credentials(options_.credentials, options_.id), std::move(listener)),
-        idle_time_gate_(platform),
         monitor_(platform.create_monitor()),
         relay_(platform, options_.credentials, options_.id, [this](NodeId id) { return is_live(id); }),
         relay_jobs_(platform, [](const std::exception&) { /* The next acknowledgement repeats the collection. */ }),
@@ -77,12 +76,6 @@ class Server final : public StorageServer {
   }
 
  private:
-  /// The reply to a stored chunk, which invites the next one.
-  struct DelayedReply {
-    ConnectionId connection;
-    Duration deadline;
-  };
-
   /// A request of a repair, which waits while another node restores its tiles from this one.
   struct DelayedRequest {
     ConnectionId connection;
@@ -92,12 +85,10 @@ class Server final : public StorageServer {
 
   void serve_requests() {
     while (!is_stopping_) {
-      const bool has_delayed_work = !delayed_replies_.empty() || !delayed_requests_.empty();
-      const auto event = endpoint_.receive(has_delayed_work ? IdleTimeGate::poll_interval : no_timeout);
+      const auto event = endpoint_.receive(delayed_requests_.empty() ? no_timeout : delay_poll_interval);
       if (event && event->kind == ConnectionEvent::Kind::frame) serve_request(event->connection, event->data);
       if (event && event->kind == ConnectionEvent::Kind::closed) uploads_.erase(event->connection);
       for (auto& [connection, reply] : take_relayed_replies()) send_reply(connection, std::move(reply));
-      send_delayed_replies();
       serve_delayed_requests();
     }
   }
@@ -112,22 +103,18 @@ class Server final : public StorageServer {
     }
   }
 
-  void send_delayed_replies() {
-    for (auto entry = delayed_replies_.begin(); entry != delayed_replies_.end();) {
-      const bool is_due =
-          clock_.get_time() >= entry->deadline || (entry == delayed_replies_.begin() && idle_time_gate_.try_pass());
-      if (is_due) send_reply(entry->connection, {true, ""});
-      entry = is_due ? delayed_replies_.erase(entry) : std::next(entry);
-    }
-  }
-
   void serve_request(ConnectionId connection, std::string_view frame, bool may_delay = true) {
     std::optional<Reply> reply;
     try {
       const std::string_view whole_frame = frame;
       const Request request = decode_request(frame);
-      if (may_delay && request.max_delay_milliseconds != 0 && request.operation != Operation::write_chunk)
-        return delayed_requests_.push_back({connection, get_deadline(request), std::string(whole_frame)});
+      if (may_delay && request.max_delay_milliseconds != 0) {
+        // The first repair of an epoch may arrive before the first request of a restore.
+        if (request.epoch > repair_epoch_) restore_end_time_ = clock_.get_time() + max_restore_request_gap;
+        repair_epoch_ = std::max(repair_epoch_, request.epoch);
+        const Duration deadline = clock_.get_time() + std::chrono::milliseconds(request.max_delay_milliseconds);
+        return delayed_requests_.push_back({connection, deadline, std::string(whole_frame)});
+      }
       if (auto result = execute_request(connection, request, frame)) reply = Reply{true, std::move(*result)};
       (request.pack.id.is_output() ? served_output_bytes_ : served_other_bytes_) +=
           frame.size() + (reply ? reply->data.size() : 0);
@@ -137,10 +124,6 @@ class Server final : public StorageServer {
     if (!reply) return;
     if (!reply->is_success) uploads_.erase(connection);
     send_reply(connection, std::move(*reply));
-  }
-
-  Duration get_deadline(const Request& request) {
-    return clock_.get_time() + std::chrono::milliseconds(request.max_delay_milliseconds);
   }
 
   /// Returns nothing if the reply is sent later.
@@ -192,9 +175,7 @@ class Server final : public StorageServer {
         return "";
       case Operation::write_chunk:
         write_chunk(connection, request, request.is_compressed ? std::string_view(decompress_data(data)) : data);
-        if (request.max_delay_milliseconds == 0 || !uploads_.contains(connection)) return "";
-        delayed_replies_.push_back({connection, get_deadline(request)});
-        return std::nullopt;
+        return "";
       case Operation::adopt_pack:
         prepare_directory();
         adopt_pack(disk_, options_.directory, request.pack, data, default_mode_);
@@ -374,10 +355,9 @@ class Server final : public StorageServer {
   std::uint64_t epoch_ = 0;
   bool is_directory_durable_ = false;
   std::map<ConnectionId, PackUpload> uploads_;
-  IdleTimeGate idle_time_gate_;
-  std::vector<DelayedReply> delayed_replies_;
   std::vector<DelayedRequest> delayed_requests_;
   Duration restore_end_time_{0};
+  std::uint64_t repair_epoch_ = 0;  ///< The newest one of any DelayedRequest.
   std::map<std::string, Mailbox> mailboxes_;
   std::map<std::string, Duration> verification_times_;
   Duration last_pruning_time_{0};

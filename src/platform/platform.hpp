@@ -48,8 +48,6 @@ class Platform {
   virtual std::unique_ptr<Thread> start_thread(std::function<void()> body) = 0;
   /// From now on, the calling thread gets little time on a core that other threads need.
   virtual void lower_thread_priority() {}
-  /// The sum of the idle times of the machine's cores. It is constant if the system does not report it.
-  virtual Duration get_idle_time() { return {}; }
   virtual std::unique_ptr<Monitor> create_monitor() = 0;
   /// Cryptographically secure, except in the simulator.
   virtual std::string generate_random_bytes(std::size_t size) = 0;

@@ -1,10 +1,7 @@
-#include <fcntl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 
-#include <array>
 #include <condition_variable>
-#include <cstdio>
 #include <mutex>
 #include <thread>
 
@@ -53,16 +50,6 @@ class SystemPlatform final : public Platform {
   }
   // On Linux, the nice value belongs to a thread.
   void lower_thread_priority() override { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 15); }
-  Duration get_idle_time() override {
-    std::array<char, 64> text{};
-    const Descriptor file(::open("/proc/uptime", O_RDONLY | O_CLOEXEC));
-    if (file.get() < 0 || ::read(file.get(), text.data(), text.size() - 1) <= 0) return {};
-    // The second number is in seconds, with two decimals.
-    long long seconds = 0;
-    long long centiseconds = 0;
-    if (std::sscanf(text.data(), "%*s %lld.%2lld", &seconds, &centiseconds) != 2) return {};
-    return std::chrono::milliseconds(1000 * seconds + 10 * centiseconds);
-  }
   std::unique_ptr<Monitor> create_monitor() override { return std::make_unique<SystemMonitor>(); }
   std::string generate_random_bytes(std::size_t size) override {
     std::string bytes(size, '\0');

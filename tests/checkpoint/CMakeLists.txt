@@ -1,7 +1,7 @@
 reprise_add_test(checkpoint_test
                  SOURCES model_program.cpp simulated_run.cpp fault_test.cpp format_test.cpp retention_test.cpp output_test.cpp save_test.cpp
                          followed_checkpoint_test.cpp kept_checkpoint_test.cpp storage_channel_test.cpp spool_test.cpp
-                         replica_placement_test.cpp pacing_test.cpp
+                         replica_placement_test.cpp
                  LIBRARIES reprise_simulator COST 25)
 reprise_add_test(checkpoint_system_test SOURCES model_program.cpp client_test.cpp local_outputs_test.cpp LABEL sanitize)
 

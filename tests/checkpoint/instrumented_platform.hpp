@@ -27,7 +27,6 @@ class InstrumentedPlatform final : public Platform, private Disk {
   std::unique_ptr<Thread> start_thread(std::function<void()> body) override {
     return platform_.start_thread(std::move(body));
   }
-  Duration get_idle_time() override { return platform_.get_idle_time(); }
   std::unique_ptr<Monitor> create_monitor() override { return platform_.create_monitor(); }
   std::string generate_random_bytes(std::size_t size) override { return platform_.generate_random_bytes(size); }
 

@@ -53,7 +53,6 @@ class SimulatedRun {
   void set_paused(NodeId id, bool is_paused);
   void cut_link(NodeId source, NodeId destination);
 
-  simulation::Machine& get_machine(NodeId id) { return *nodes_[id].machine; }
   simulation::SimulatedDisk& get_disk(NodeId id) { return nodes_[id].machine->get_disk(); }
   simulation::SimulatedDisk& get_shared_disk() { return file_server_.get_disk(); }
   StorageServer& get_server(NodeId id) { return *nodes_[id].server; }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <stdexcept>
 
 namespace reprise::simulation {
@@ -34,13 +33,6 @@ std::string Process::generate_random_bytes(std::size_t size) {
   std::string bytes(size, '\0');
   for (char& byte : bytes) byte = static_cast<char>(scheduler_.draw_integer(256));
   return bytes;
-}
-
-Duration Process::get_idle_time() {
-  if (machine_.compute_idle_time) return machine_.compute_idle_time(scheduler_.get_time());
-  constexpr Duration phase_duration = 700ms;
-  const Duration time = scheduler_.get_time() + machine_.get_clock_offset();
-  return time / (2 * phase_duration) * phase_duration + std::min(time % (2 * phase_duration), phase_duration);
 }
 
 Duration Process::get_time() {

@@ -31,7 +31,6 @@ class Process final : public Platform, private Clock {
   Network& get_network() override { return *network_; }
   Disk& get_disk() override;
   std::unique_ptr<Thread> start_thread(std::function<void()> body) override;
-  Duration get_idle_time() override;
   std::unique_ptr<Monitor> create_monitor() override { return scheduler_.create_monitor(); }
   std::string generate_random_bytes(std::size_t size) override;
 
@@ -77,8 +76,6 @@ class Machine {
   void mount_memory_disk() { memory_disk_.restore_snapshot({{"/dev", std::nullopt}, {"/dev/shm", std::nullopt}}); }
   /// The clocks of different machines have different origins.
   [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
-  /// Returns Platform::get_idle_time() at a time of the scheduler. If it is empty, idle and busy phases alternate.
-  std::function<Duration(Duration time)> compute_idle_time;
 
  private:
   friend class Process;
