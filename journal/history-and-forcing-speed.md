@@ -59,7 +59,7 @@ With copies, each record is still fetched and synced by itself.
 | Loaded: share of the samples in that task | |
 | --- | --- |
 | Blocks of 32 cells in single precision, vectorized if they lie in one rectangle of the wind | 7.8% |
-| The same with the corners copied first, as the solver does | Little change; the loop waited for memory |
+| The same with the corners copied first, as the solver does | From 9.3% to 7.8% on one node, where the loop then waited for memory |
 | Loops over 256 cells, prefetching, and `load_forcing` before the solver, so that the task can follow it in the cache | 5.9% |
 | The bed in the wind's blocks, instead of the cells' 16 bytes | 5.3% |
 
@@ -82,7 +82,7 @@ The third extension of the long run starts at record 11,004.
 | Failed, three `reprise node` with their own directories; four resumes | Not measured | 2.1 to 2.4 s over 0.9 to 1.3 s | 34 MB over 50 kB |
 
 **The last row misses the target.** Its packs are the copies of the records, which protect them until the run succeeds: 3.4 kB for each of these, mostly their metadata.
-A further checkpoint added 4 to 71 kB. Each of a resume's two epochs reads the catalog and verifies the 1,160 packs, which is about 55 us for each record. The profile is flat.
+A further resume and record added 4 to 71 kB. Each of a resume's two epochs reads the catalog and verifies the 1,160 packs, which is about 55 us for each record. The profile is flat.
 The chained segments of history-design.md would remove the reading, but not the verification, without which a resume would not restore three copies. They were not built.
 
 ## D3

@@ -6,8 +6,10 @@
 #include <cinttypes>
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 #include <reprise/reprise.hpp>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace {

@@ -1,6 +1,7 @@
 // The points of the launch of append_fields: which chunks each one stages, and where it runs.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 

@@ -85,6 +85,8 @@ wind = {name: (("valid_time", "latitude", "longitude"), numpy.array([values] * 3
         for name, values in (("u10", east), ("v10", 0 * east))}
 time = numpy.datetime64("2024-03-01T06", "ns") + numpy.arange(3) * numpy.timedelta64(1, "D")
 xarray.Dataset(wind, {"valid_time": time, "latitude": latitude, "longitude": longitude}).to_netcdf("era5.nc")
+wind["v10"][1][:, 7, 0] = numpy.nan
+xarray.Dataset(wind, {"valid_time": time, "latitude": latitude, "longitude": longitude}).to_netcdf("gap.nc")
 END
 model="coastal --mesh basin.14 --refine 4 --tiles 6 --tide-amplitude 0 --wind-field era5.nc --snapshot-interval 20"
 $model --steps 1 --history first.zarr > /dev/null
@@ -95,6 +97,7 @@ reprise run --nodes 2 $options --resume -- $model --steps 70 --history history.z
 diff -r expected.zarr history.zarr
 MPLCONFIGDIR=. $python $source/examples/coastal/plot_output.py history.zarr plot.png; test -s plot.png
 coastal --wind-field era5.nc 2> errors > /dev/null || grep -o 'the mesh is Cartesian' errors
+${model/era5/gap} 2> errors > /dev/null || grep -o -m 1 'a missing value' errors
 $python - <<'END'
 import numpy, xarray
 history, first = xarray.open_zarr("history.zarr"), xarray.open_zarr("first.zarr", decode_times=False)
@@ -104,8 +107,10 @@ wind = 10 + 8 * x + 12 * (y - 50)
 expected = float(first.time[0]) * 1.225 / 1025 * (0.75e-3 + 0.067e-3 * wind) * wind**2 / 20
 print(numpy.allclose(first.velocity_x[0], expected, rtol=1e-4, atol=0))
 END)script");
-  EXPECT_THAT(output, ::testing::MatchesRegex(
-                          "the mesh is Cartesian\n.4, 512. seconds since 2024-03-01.06:00:00 mesh_topology\nTrue\n"));
+  EXPECT_THAT(
+      output,
+      ::testing::MatchesRegex(
+          "the mesh is Cartesian\na missing value\n.4, 512. seconds since 2024-03-01.06:00:00 mesh_topology\nTrue\n"));
 }
 
 }  // namespace
