@@ -53,6 +53,15 @@ void CheckpointWriter::set_reusable_contents(ShardContents contents) {
   reusable_contents_ = std::move(contents);
 }
 
+// With its former holders, the next checkpoint would rebuild the lost copy of a pack again.
+void CheckpointWriter::update_reusable_packs(std::span<const Pack> packs) {
+  const std::scoped_lock lock(*monitor_);
+  for (const Pack& pack : packs) {
+    const auto entry = reusable_contents_.packs.find(pack.id);
+    if (entry != reusable_contents_.packs.end()) entry->second.pack = pack;
+  }
+}
+
 std::unique_ptr<ShardWriter> CheckpointWriter::create_shard_writer(std::uint64_t position) {
   std::unique_lock lock(*monitor_);
   ShardContents contents = std::exchange(reusable_contents_, {});
@@ -102,6 +111,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
     own_report.is_complete &= store_.repair_copies(pack).is_success;
     if (!std::ranges::is_permutation(pack.holders, previous_holders)) own_report.packs.push_back(pack);
   }
+  update_reusable_packs(own_report.packs);
   repair_output_packs(manifest, own_report);
   store_.start_yielding_to_restores(Duration::zero());
   Report report = gather_reports(id_.position);

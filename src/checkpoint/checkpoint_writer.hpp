@@ -55,6 +55,7 @@ class CheckpointWriter {
 
   [[nodiscard]] bool is_root() const { return options_.node_index == 0; }
   [[nodiscard]] bool is_repaired_here(const Pack& pack) const;
+  void update_reusable_packs(std::span<const Pack> packs);
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
   void repair_output_packs(const Manifest& manifest, Report& report);

@@ -72,6 +72,8 @@ class Client final : public StorageClient {
   Request poll_request() override {
     throw_if_failed();
     if (is_stop_requested_) return Request::checkpoint_and_stop;
+    // A checkpoint waits for the repair, so an earlier snapshot would only be older when it is acknowledged.
+    if (is_repairing_) return Request::none;
     if (request_ != Request::none) return request_.exchange(Request::none);
     const bool is_due = options_.checkpoint_interval > Duration::zero() &&
                         platform_.get_clock().get_time() - interval_start_.load() >= options_.checkpoint_interval;
@@ -174,10 +176,11 @@ class Client final : public StorageClient {
     // Without this commit, the newest checkpoint would remain that of another branch after the end of the run.
     const bool is_awaited = options_.resume_record->selected_index != 0;
     if (is_awaited) ++unfinished_checkpoint_count_;
+    is_repairing_ = true;
     submit_job([this, is_awaited, manifest = std::move(manifest)]() mutable {
       writer_.repair_checkpoint(std::move(manifest));
-      if (!is_awaited) return;
-      --unfinished_checkpoint_count_;
+      is_repairing_ = false;
+      if (is_awaited) --unfinished_checkpoint_count_;
       wake_runtime();
     });
   }
@@ -254,6 +257,7 @@ class Client final : public StorageClient {
   std::atomic<int> unfinished_checkpoint_count_ = 0;
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<bool> is_repairing_ = false;  ///< On node 0, until all nodes have repaired the resumed checkpoint.
   std::atomic<Request> request_ = Request::none;
   std::atomic<Duration::rep> snapshot_nanoseconds_ = 0;
   std::atomic<bool> has_failed_ = false;

@@ -26,9 +26,10 @@ void FailureTimeout::handle_tick() { own_delay_ -= own_delay_ / decay_divisor; }
 std::uint32_t FailureTimeout::get_tick_count() const {
   const std::uint32_t max_count = config_.get_heartbeats_per_timeout();
   if (!config_.is_failure_timeout_adaptive) return max_count;
-  // More nodes have more outliers, and their recovery costs more.
-  const std::uint32_t min_count = (config_.nodes.size() <= max_small_run_node_count ? 2 : 3) *
-                                  std::max(1U, min_reliable_core_percent / config_.core_percent);
+  // Many agents that share cores have more outliers. See journal/failure-detection.md.
+  const bool has_outliers = config_.nodes.size() > max_small_run_node_count && config_.core_percent < 100;
+  const std::uint32_t min_count =
+      (has_outliers ? 3 : 2) * std::max(1U, min_reliable_core_percent / config_.core_percent);
   const auto measured_count = static_cast<std::uint32_t>(
       timeout_per_delay * std::max(own_delay_, remote_delay_) / config_.get_heartbeat_interval() + 1);
   return std::min(std::max(min_count, measured_count), max_count);

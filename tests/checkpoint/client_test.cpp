@@ -151,6 +151,19 @@ TEST_F(ClientTest, RequestsFollowTheIntervalAndTheStopSignal) {
   EXPECT_TRUE(wait_until([&] { return frequent_client->poll_request() == Request::checkpoint; }));
 }
 
+TEST_F(ClientTest, ARequestedCheckpointBeginsOnceAllNodesHaveRepairedTheResumedOne) {
+  options.members.resize(2);
+  run_epoch(0, 1);
+  options.epoch = 2;
+  options.resume_record = observer->get_record();
+  const std::array clients{create_client(0), create_client(1)};
+  clients[0]->finish_resume();
+  clients[0]->request_checkpoint(Request::checkpoint);
+  EXPECT_EQ(clients[0]->poll_request(), Request::none);
+  clients[1]->finish_resume();
+  EXPECT_TRUE(wait_until([&] { return clients[0]->poll_request() == Request::checkpoint; }));
+}
+
 TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
   constexpr std::uint32_t worker_count = 4;
   std::vector<TileKey> keys;

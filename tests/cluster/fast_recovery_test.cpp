@@ -25,8 +25,10 @@ TEST(FailureTimeout, FollowsTheDelaysWithinItsBounds) {
   const AgentConfig config = create_adaptive_config(800);
   FailureTimeout timeout(config);
   EXPECT_EQ(timeout.get_duration(), 10s);
-  EXPECT_EQ(get_settled_duration(timeout), 1500ms);
+  EXPECT_EQ(get_settled_duration(timeout), 1s);
   timeout.add_gap(30s);
+  EXPECT_EQ(timeout.get_duration(), 1s);
+  timeout.add_gap(900ms);
   EXPECT_EQ(timeout.get_duration(), 1500ms);
   timeout.add_gap(1500ms);
   EXPECT_EQ(timeout.get_duration(), 3500ms);
@@ -40,6 +42,9 @@ TEST(FailureTimeout, StaysLongOnAnOversubscribedMachineAndWhenTheUserSetsIt) {
   EXPECT_EQ(get_settled_duration(timeout), 1s);
   config.core_percent = 3;
   EXPECT_EQ(timeout.get_duration(), 4s);
+  config.nodes.resize(1000);
+  config.failure_timeout = get_default_failure_timeout(1000);
+  EXPECT_EQ(timeout.get_duration(), 6s);
   config.is_failure_timeout_adaptive = false;
   config.failure_timeout = 20s;
   EXPECT_EQ(timeout.get_duration(), 20s);
