@@ -153,20 +153,6 @@ TEST(SaveTest, ResumesFromTheDirectoriesOfAbsentNodes) {
   EXPECT_EQ(run.resumed_step, 2);
 }
 
-TEST(SaveTest, NodeZeroUploadsToItsOwnGroupAfterItHasContactedManyNodes) {
-  constexpr std::uint32_t node_count = 45;
-  // Node 0 verifies the kept checkpoints on all nodes, and its metadata and log need several chunks.
-  SimulatedRun run({.node_count = node_count,
-                    .workload = {.tile_count = node_count, .log_bytes_per_step = 1'500'000, .output_bytes = 0},
-                    .kept_checkpoint_count = 4});
-  run.start_epoch_on_first_nodes(node_count);
-  ASSERT_TRUE(run.run_to_step(4));
-  for (NodeId id = 0; id < node_count; ++id) run.get_counters(id) = {};
-  ASSERT_TRUE(run.run_to_step(5));
-  for (NodeId id = 0; id < node_count; ++id)
-    EXPECT_EQ(run.get_counters(id).written_bytes > 100'000, id % (node_count / 3) == 0) << "node " << id;
-}
-
 TEST(SaveTest, NoDiskIsHotAtScale) {
   constexpr std::uint32_t node_count = 300;
   constexpr std::size_t log_bytes = 40'000;

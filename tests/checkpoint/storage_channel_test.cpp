@@ -55,6 +55,26 @@ TEST(StorageChannelTest, AServerConfirmsNoEpochBeforeItHasJoinedOne) {
   EXPECT_TRUE(channel.call(peer, request).is_success);
 }
 
+TEST(StorageChannelTest, AnUploadKeepsItsConnectionAmongManyIdleOnes) {
+  constexpr std::uint32_t node_count = 40;
+  SimulatedRun run({.node_count = node_count});
+  run.start_epoch_on_first_nodes(node_count);
+  std::vector<StoragePeer> servers;
+  for (NodeId id = 0; id < node_count; ++id) servers.push_back({id, "", {"node" + std::to_string(id), 7000}});
+  const simulation::Process& client = run.simulation.add_machine("client").start_process([&](Platform& platform) {
+    storage::StorageChannel channel(platform, {"secret", "run", "", 0, any_node}, request_timeout);
+    channel.call_all(std::span(servers).subspan(1), {.operation = storage::Operation::get_directory});
+    storage::Request request{.operation = storage::Operation::write_chunk,
+                             .epoch = 1,
+                             .pack = {{1, 0, 1}, 1, 2, storage::compute_checksum("xx"), {}}};
+    for (; request.index < 2; ++request.index) {
+      const storage::Reply reply = channel.call(servers[0], request, "x");
+      EXPECT_TRUE(reply.is_success) << reply.data;
+    }
+  });
+  EXPECT_TRUE(run.simulation.run_until([&] { return !client.is_running(); }, request_timeout));
+}
+
 TEST(StorageChannelTest, RequestToUnreachableMachineFailsBeforeTheRequestTimeout) {
   const CallResult result = call_silent_server(true);
   EXPECT_FALSE(result.reply.is_success);
