@@ -37,9 +37,10 @@ struct NodeTotals {
   std::uint32_t node = 0;
   std::uint32_t worker_count = 1;
   float elapsed_seconds = 0;
-  float overhead_seconds = 0;  ///< Neither idle nor in a task, summed over the workers.
-  float message_seconds = 0;   ///< The part of that which is spent on messages.
-  float busy_seconds = 0;      ///< Not idle, summed over the workers.
+  float overhead_seconds = 0;    ///< Neither idle nor in a task, summed over the workers.
+  float message_seconds = 0;     ///< The part of that which is spent on messages.
+  float busy_seconds = 0;        ///< Not idle, summed over the workers.
+  float round_trip_seconds = 0;  ///< The mean over its frames; 0 unless the network has a high latency.
 };
 
 struct NodeLoad : NodeTotals {
@@ -51,6 +52,7 @@ struct LoadWindow {
   std::uint64_t position_count = 0;
   double elapsed_seconds = 0;
   std::vector<NodeLoad> nodes{};  ///< By node index.
+  std::uint64_t critical_reduction_count = 0;
 };
 
 }  // namespace reprise

@@ -56,6 +56,7 @@ class Engine {
   Executor& get_executor() { return executor_; }
   Messenger& get_messenger() { return messenger_; }
   [[nodiscard]] bool has_open_collectives() const { return !collectives_.is_idle(); }
+  [[nodiscard]] std::uint64_t get_critical_reduction_count() const { return collectives_.get_critical_count(); }
   /// The tree for messages that have no stream position.
   [[nodiscard]] const NodeTree& get_control_tree() const { return collectives_.get_control_tree(); }
   void send_to_children(Control type, std::string_view payload);

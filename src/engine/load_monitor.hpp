@@ -68,6 +68,7 @@ class LoadMonitor {
   std::size_t missing_child_count_ = 0;
   std::string reports_;
   bool is_closed_ = false;
+  std::uint64_t reported_reduction_count_ = 0;
 };
 
 }  // namespace reprise

@@ -14,13 +14,14 @@ constexpr int planning_factor = 20;
 /// The network stack and the write-back cost as much as the threads that deliver output files.
 constexpr double delivery_cost_factor = 2;
 
-double count_field_bytes(const Registry& registry) {
-  std::size_t bytes = 0;
+NodeSelector::Fields describe_fields(const Registry& registry) {
+  NodeSelector::Fields fields;
   for (const Handle handle : registry.list_live_fields()) {
     const FieldEntry& field = registry.get_field(registry.find_field_key(handle));
-    bytes += field.offsets.back() * field.type.size;
+    fields.bytes += static_cast<double>(field.offsets.back() * field.type.size);
+    fields.tile_counts.insert(field.get_tile_count());
   }
-  return static_cast<double>(bytes);
+  return fields;
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ void PlacementController::end_window(Duration now) {
   const Duration elapsed = now - window_start_time_;
   begin_window(now);
   requested_window_ = {window_position_ - begin_position, to_seconds(elapsed)};
-  monitor_.request_window({begin_position, window_position_, balancer_.needs_traffic() ? 1U : 0U});
+  monitor_.request_window({begin_position, window_position_, balancer_->needs_traffic() ? 1U : 0U});
 }
 
 void PlacementController::handle_window(LoadWindow& window, Duration now) {
@@ -67,12 +68,15 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
     window.nodes[0].overhead_seconds +=
         static_cast<float>(delivery_cost_factor * to_seconds(outputs->take_delivery_cpu_time()));
   history_.add_window(to_seconds(now - start_time_), window);
-  const std::vector<TileMove> moves =
-      balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));
-  if (!moves.empty()) {
-    TileMap target = stream_.tile_map;
-    target.apply_moves(moves);
-    migrator_.propose_tile_map(target);
+  const TileMap& tile_map = stream_.tile_map;
+  const NodeSelector::Fields fields = describe_fields(stream_.registry);
+  if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
+    balancer_.emplace();
+    is_selection_migrating_ = migrator_.propose_tile_map(*target);
+  } else if (std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
+                                                                 selector_.restrict_tile_map(tile_map), fields.bytes);
+             !moves.empty()) {
+    migrator_.propose_tile_map(selector_.apply_moves(tile_map, std::move(moves)));
   }
   planning_duration_ += (stream_.context.clock->get_time() - now - planning_duration_) / 8;
 }
@@ -80,7 +84,7 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
 void PlacementController::record_migration(const MigrationRecord& record) {
   const FloatExceptionMask mask;
   const Duration now = stream_.context.clock->get_time();
-  balancer_.record_migration(to_seconds(record.duration));
+  if (!std::exchange(is_selection_migrating_, false)) balancer_->record_migration(to_seconds(record.duration));
   history_.add_migration({to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
                           to_seconds(record.duration)});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "balancing/balancer.hpp"
+#include "balancing/node_selector.hpp"
 #include "balancing/placement_history.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
@@ -26,7 +27,9 @@ class PlacementController {
   Stream& stream_;
   LoadMonitor& monitor_;
   Migrator& migrator_;
-  Balancer balancer_;
+  NodeSelector selector_{stream_.layout.node_count};
+  std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
+  bool is_selection_migrating_ = false;              ///< The migration in progress is not the balancer's.
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);

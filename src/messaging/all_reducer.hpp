@@ -38,6 +38,7 @@ class AllReducer {
                  std::make_shared<ReductionPattern>(std::move(pattern_without_empty_nodes))};
   }
 
+  [[nodiscard]] std::uint64_t get_started_count() const { return started_count_; }
   [[nodiscard]] bool is_idle() const { return first_open_ == started_count_; }
   /// The position of the oldest open reduction, or no_position.
   [[nodiscard]] std::uint64_t get_oldest_position() const {

@@ -52,6 +52,7 @@ class Collectives {
 
   /// The collectives that the program has started. Equal on all nodes.
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+  [[nodiscard]] std::uint64_t get_critical_count() const { return all_reducer_.get_started_count(); }
   [[nodiscard]] bool is_idle() const { return open_.empty() && all_reducer_.is_idle(); }
   /// The position of the oldest open collective, or no_position.
   [[nodiscard]] std::uint64_t get_oldest_position() const {

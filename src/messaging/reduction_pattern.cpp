@@ -12,6 +12,9 @@ namespace {
 /// wake its receiver.
 constexpr std::uint32_t max_sleeping_node_count = 4;
 constexpr std::uint32_t max_spinning_node_count = 256;
+/// With a high latency, so many nodes all exchange their values, and so many send them to node 0.
+constexpr std::uint32_t max_root_count = 8;
+constexpr std::uint32_t max_star_node_count = 32;
 
 std::uint32_t compute_square_root_ceiling(std::size_t value) {
   std::uint32_t root = 1;
@@ -24,8 +27,9 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high
   std::vector<std::uint32_t> parents(node_count);
   if (node_count <= max_fan_out * max_fan_out) {
     // A group's root handles a frame for each member and for each group, so both counts are about equal.
-    std::uint32_t group_size =
-        has_high_latency && node_count <= max_fan_out ? 1 : compute_square_root_ceiling(node_count);
+    std::uint32_t group_size = compute_square_root_ceiling(node_count);
+    if (has_high_latency && node_count <= max_star_node_count)
+      group_size = node_count <= max_root_count ? 1 : node_count;
     for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = node - node % group_size;
     return parents;
   }

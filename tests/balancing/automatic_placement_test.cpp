@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <thread>
 
 #include "runtime/harness.hpp"
@@ -142,6 +143,27 @@ int measure_lead(std::uint64_t migration_count) {
 }
 
 TEST(SkewLimiter, ShortensTheLeadOfIssuingAfterTheSecondMigration) { EXPECT_LT(2 * measure_lead(2), measure_lead(1)); }
+
+/// Returns the number of calls so far, and 1 in the byte of the node.
+std::array<Word, 2> count_call(ReadWrite<Word> counter) { return {++counter[0], Word{1} << 8 * current_node}; }
+
+TEST(NodeSelection, LeavesFewNodesWithTilesInARunThatWaitsForTheNetwork) {
+  ClusterConfig config = create_config(8);
+  config.max_message_delay = std::chrono::milliseconds(10);
+  const ClusterResult result = run_cluster(config, [](Node& node) {
+    current_node = node.index;
+    const Partition tiles = node.runtime.create_partition(tile_count, tile_count);
+    const auto counters = node.runtime.create_field<Word>("counters", tiles);
+    // A run that never leaves nodes empty reaches the timeout of `config`.
+    for (Word step = 1, selected_step_count = 0; selected_step_count < 20; ++step) {
+      const auto [call_count, tile_counts] = node.runtime.wait(
+          node.runtime.reduce(Reduction::sum, node.runtime.launch_index<count_call>(tile_count, counters[tiles])));
+      ASSERT_EQ(call_count, step * tile_count);
+      if (std::ranges::count(std::bit_cast<std::array<char, 8>>(tile_counts), 0) >= 4) ++selected_step_count;
+    }
+  });
+  for (const NodeResult& node : result.nodes) EXPECT_EQ(node.error, "");
+}
 
 }  // namespace
 }  // namespace reprise::testing

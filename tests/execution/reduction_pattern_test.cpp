@@ -107,7 +107,7 @@ void check_random_reductions(Transport& transport, NodeLayout layout) {
 }
 
 TEST(ReductionPattern, FoldsEachValueOnceInProgramOrder) {
-  for (const std::uint32_t node_count : {1, 2, 3, 5, 6, 8, 12, 17, 32}) {
+  for (const std::uint32_t node_count : {1, 2, 3, 5, 6, 8, 12, 17, 32, 40}) {
     const auto transports = create_memory_transports(node_count, {std::chrono::microseconds(200), node_count});
     std::vector<std::jthread> threads;
     threads.reserve(node_count);
@@ -141,7 +141,7 @@ void check_lagging_empty_nodes(Transport& transport, NodeLayout layout, std::uin
 }
 
 TEST(ReductionPattern, DoesNotWaitForEmptyNodes) {
-  for (const auto& [node_count, owner_count] : {std::pair(2U, 1U), {12, 3}, {24, 18}}) {
+  for (const auto& [node_count, owner_count] : {std::pair(2U, 1U), {12, 3}, {24, 18}, {40, 35}}) {
     const auto transports = create_memory_transports(node_count, {std::chrono::microseconds(100), node_count});
     std::latch lead(owner_count);
     std::vector<std::jthread> threads;
@@ -185,8 +185,8 @@ TEST(ReductionPattern, HasFewerHopsOnANetworkOfHighLatency) {
   EXPECT_EQ(count_hops_and_messages(64, slow), Counts(3, 14));
   EXPECT_EQ(count_hops_and_messages(64, {}), Counts(3, 14));
   EXPECT_EQ(count_hops_and_messages(800, slow), Counts(5, 18));
-  for (std::uint32_t node_count = 17; node_count < 70; ++node_count)
-    EXPECT_EQ(count_hops_and_messages(node_count, slow).first, 3U) << node_count << " nodes";
+  for (std::uint32_t node_count = 9; node_count < 70; ++node_count)
+    EXPECT_EQ(count_hops_and_messages(node_count, slow).first, node_count <= 32 ? 2U : 3U) << node_count << " nodes";
 }
 
 TEST(ReductionPattern, LetsEmptyNodesForwardOnlyAmongThemselves) {
