@@ -42,10 +42,11 @@ migration and the last checkpoint pass through fewer links. So a run of 100 step
 ## Choice
 
 `NodeSelector` acts only in a run with critical reductions, so the main job never pays for a trial. It keeps at least 3 machines in 8, ranks by both measures, and undoes a trial that
-is slower. With a high latency, node 0 is the only root for 9 to 32 nodes.
+gains less than 10%. With a high latency, node 0 is the only root for 9 to 32 nodes.
 
 It shows the balancer only the selected nodes, and starts a new one at each change. A term in the cost model was the alternative, but the wait is a maximum over the nodes, which no move of one tile lowers.
 The kernel's round trip time needs no timestamps, but its minimum hides the stalls, and its mean includes delayed acknowledgements.
 
 **H4 is missed.** The forced selection gave 1.7 times the rate of all 64 machines, which [was 1.27 times the release's](figures-of-0.6.0.md), and 2.0 times the release's on 8 machines in one run.
-The final selector starts from blocks instead of a new partition, and has not been timed. It does not replace a selected machine that becomes slow; the balancer only relieves it.
+The final selector starts from blocks instead of a new partition, and has not been timed. It cannot time the machines without tiles, so when half of
+the gain is lost, it returns to all of them and selects again. That rule has run only on synthetic windows.

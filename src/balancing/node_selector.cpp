@@ -10,8 +10,13 @@
 namespace reprise {
 namespace {
 
-/// A rate is measured for this long before a trial, and for twice as long during it.
-constexpr double period_seconds = 1.2;
+/// A rate is measured for so long before a trial, at its start, and later.
+constexpr double baseline_period_seconds = 1.2;
+constexpr double first_period_seconds = 2.4;
+constexpr double later_period_seconds = 10;
+constexpr double min_gain = 1.1;
+/// The fastest machines change within minutes. A selection that has had this gain is then chosen again at once.
+constexpr double min_renewed_gain = 1.25;
 /// The windows at the start and after a change that are not measured.
 constexpr int transition_window_count = 2;
 /// On the nodes of a trial, the tasks take this share of the present time. That bounds the loss if the waits remain.
@@ -25,7 +30,7 @@ constexpr double min_reduction_rate = 10;
 constexpr double max_busy_share = 0.75;
 /// Bounds the memory that a node needs for the tiles of others, and the time of the migration.
 constexpr double max_field_bytes_per_worker = 128e6;
-/// It doubles with each trial that is undone.
+/// It doubles with each use.
 constexpr double first_retry_delay_seconds = 30;
 constexpr double min_tile_count_task_share = 0.05;
 
@@ -114,7 +119,7 @@ std::optional<TileMap> NodeSelector::add_window(const LoadWindow& window, const 
     return std::nullopt;
   }
   period_.add_window(window);
-  if (period_.seconds < (is_trial_open_ ? 2 : 1) * period_seconds) return std::nullopt;
+  if (period_.seconds < get_period_seconds()) return std::nullopt;
   std::optional<TileMap> target = end_period(std::exchange(period_, {}), tile_map, fields);
   if (target) skipped_window_count_ = transition_window_count;
   return target;
@@ -124,30 +129,41 @@ std::optional<TileMap> NodeSelector::end_period(const Period& period, const Tile
   const double position_rate = period.position_count / period.seconds;
   std::set<std::uint32_t> tile_counts = period.list_major_tile_counts();
   if (!trials_.empty()) {
-    const bool has_failed = std::exchange(is_trial_open_, false) && position_rate < trials_.back().position_rate;
-    if (has_failed || period.busy_seconds > max_busy_share * period.worker_seconds ||
+    Trial& trial = trials_.back();
+    const double gain = position_rate / trial.position_rate;
+    const bool is_first_period = trial.gain == 0;
+    if (is_first_period) trial.gain = gain;
+    if (trial.gain < min_gain || period.busy_seconds > max_busy_share * period.worker_seconds ||
         fields.bytes > 2 * max_field_bytes_per_worker * period.worker_seconds / period.seconds)
-      return undo_trial();
+      return undo_trial(true);
+    if (gain * gain < trial.gain) return undo_trial(trial.gain < min_renewed_gain);
     std::set<std::uint32_t> new_tile_counts = tile_counts;
     std::erase_if(new_tile_counts, [&](std::uint32_t tile_count) {
       return std::ranges::all_of(tile_map.get_homes(tile_count),
                                  [&](auto home) { return tile_count == 1 || is_selected(home); });
     });
     if (!new_tile_counts.empty()) return distribute_tiles(tile_map, new_tile_counts);
+    // Later, longer waits rather mean that the selected nodes have become slow.
+    if (!is_first_period) return std::nullopt;
   }
   if (seconds_ < next_trial_seconds_) return std::nullopt;
   std::vector<std::uint32_t> nodes = choose_fewer_nodes(period, fields.bytes);
   if (nodes.empty()) return std::nullopt;
   trials_.push_back({std::exchange(selected_nodes_, std::move(nodes)), tile_map, position_rate});
-  is_trial_open_ = true;
   tile_counts.insert(fields.tile_counts.begin(), fields.tile_counts.end());
   return distribute_tiles(tile_map, tile_counts);
 }
 
-TileMap NodeSelector::undo_trial() {
+double NodeSelector::get_period_seconds() const {
+  if (trials_.empty()) return baseline_period_seconds;
+  return trials_.back().gain == 0 ? first_period_seconds : later_period_seconds;
+}
+
+TileMap NodeSelector::undo_trial(bool should_delay_next_trial) {
   Trial trial = std::move(trials_.back());
   trials_.pop_back();
-  next_trial_seconds_ = seconds_ + std::exchange(retry_delay_seconds_, 2 * retry_delay_seconds_);
+  if (should_delay_next_trial)
+    next_trial_seconds_ = seconds_ + std::exchange(retry_delay_seconds_, 2 * retry_delay_seconds_);
   selected_nodes_ = std::move(trial.selected_nodes);
   return std::move(trial.tile_map);
 }

@@ -10,7 +10,8 @@ namespace reprise {
 
 /// Keeps the tiles on fewer nodes while the run mostly waits for reductions on a network of high latency. Each takes as
 /// long as the slowest of its nodes, so it selects those with the shortest round trips and tasks. Each such change is a
-/// trial, which is undone unless the run has become faster. It runs on node 0, and reads no clock.
+/// trial, which is undone unless the run has become faster, or once it has lost half of that gain. It runs on node 0,
+/// and reads no clock.
 ///
 /// The Balancer sees only the selected nodes, numbered from 0.
 class NodeSelector {
@@ -63,11 +64,13 @@ class NodeSelector {
     std::vector<std::uint32_t> selected_nodes;
     TileMap tile_map;
     double position_rate;
+    double gain = 0;  ///< The first rate of the trial over `position_rate`. 0 until it has been measured.
   };
 
   std::optional<TileMap> end_period(const Period& period, const TileMap& tile_map, const Fields& fields);
   /// Returns the tile map from before the latest trial.
-  TileMap undo_trial();
+  TileMap undo_trial(bool should_delay_next_trial);
+  [[nodiscard]] double get_period_seconds() const;
   /// Returns no nodes unless a trial is promising.
   [[nodiscard]] std::vector<std::uint32_t> choose_fewer_nodes(const Period& period, double field_bytes) const;
   /// Gives each selected node one block of consecutive tiles of each of `tile_counts` other than 1.
@@ -79,8 +82,7 @@ class NodeSelector {
   Period period_;
   int skipped_window_count_;   ///< So many further windows belong to the set-up or to a migration.
   std::vector<Trial> trials_;  ///< Those in effect, the latest last.
-  bool is_trial_open_ = false;
-  double seconds_ = 0;  ///< Of all windows.
+  double seconds_ = 0;         ///< Of all windows.
   double next_trial_seconds_ = 0;
   double retry_delay_seconds_;
 };

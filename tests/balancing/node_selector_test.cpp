@@ -19,6 +19,7 @@ class SelectedCluster {
     return 0.0005 * static_cast<double>(used_node_count);
   };
   float round_trip_seconds = 0.002F;
+  std::uint32_t fast_node_parity = 0;
   double reductions_per_step = 1;
   std::uint32_t tile_count = 200;
   NodeSelector::Fields fields{1e8, {1, 7, 200}};
@@ -46,7 +47,7 @@ class SelectedCluster {
     window.critical_reduction_count = static_cast<std::uint64_t>(reductions_per_step * step_count);
     for (std::uint32_t node = 0; node < node_count; ++node) {
       window.nodes.push_back({{.node = node, .elapsed_seconds = window_seconds}});
-      window.nodes.back().round_trip_seconds = round_trip_seconds * (node % 2 == 0 ? 1.0F : 3.0F);
+      window.nodes.back().round_trip_seconds = round_trip_seconds * (node % 2 == fast_node_parity ? 1.0F : 3.0F);
     }
     const auto seconds = static_cast<float>(step_count * work_seconds / tile_count);
     for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
@@ -97,11 +98,23 @@ TEST(NodeSelector, ReturnsToAllNodesWhenTheWorkOrTheFieldsGrow) {
   }
 }
 
+TEST(NodeSelector, SelectsAgainWhenTheSelectedNodesBecomeSlow) {
+  SelectedCluster cluster;
+  cluster.run_for(10);
+  cluster.fast_node_parity = 1;
+  cluster.get_wait_seconds = [&](std::size_t /*used_node_count*/) {
+    return *cluster.list_homes(200).begin() % 2 == 0 ? 0.02 : 0.005;
+  };
+  cluster.run_for(20);
+  EXPECT_EQ(cluster.migration_count, 3);
+  for (const std::uint32_t home : cluster.list_homes(200)) EXPECT_EQ(home % 2, 1U);
+}
+
 TEST(NodeSelector, MovesTheTilesOfALaterPartition) {
   SelectedCluster cluster;
   cluster.run_for(10);
   cluster.tile_count = 120;
-  cluster.run_for(10);
+  cluster.run_for(6);
   EXPECT_EQ(cluster.list_homes(120), cluster.list_homes(200));
 }
 
