@@ -33,6 +33,42 @@ All figures below are single measurements on a machine that other builds and tes
 clang-tidy 22 has 46 checks that 14 lacks in our groups. Those that fired, mostly on style, are off. So is `performance-inefficient-vector-operation`, which 14 ran
 too: 22 reports over 15 more loops. The findings of the other old checks were fixed.
 
+## A second round
+
+With 2,939 tests a run took 1,155 s and 22 GiB, for 31,600 s of CPU. We profiled every second release test on an idle machine with `perf record -a`.
+
+| Share of the tests' CPU time | |
+| --- | --- |
+| Spinning in `spin_for_work`, `spin_for_event` and `sched_yield`, estimated from the symbols | 25% |
+| `reprise`: launchers, agents and `reprise status`, 60% of it in the kernel | 18% |
+| The simulators, a third of it TLS | 15% |
+| Python | 8% |
+| Compilers and linkers, without the test of FetchContent | 7% |
+| etcd | 4% |
+
+| Option | Gain | Kept |
+| --- | --- | --- |
+| A thread stops spinning after four waits of over 2 ms with little between them (`WaitHistory`) | A program that sleeps for 10 ms in each step, on 2 workers: 3.3 s of CPU become 0.4. Tasks of 20 ms on one of 2 nodes: 2.3 s become 0.4. The wall times are equal | Yes |
+| The same for an issuing thread that polls sockets | Not measured. The hops of a reduction between machines fit the pattern, and each would gain a wake-up. The cases with network namespaces therefore still spin | No |
+| `-Og` for the sources of tests that run no tasks in their own process | Two files: 9.7 and 13.6 s become 4.3 and 5.9 s. The longest such test is 3% slower | Yes |
+| `-Og` instead of `-O0` for conda-forge's compiler | With GCC 12, three files: 5.4, 6.5 and 7.5 s become 4.3, 4.5 and 5.9 s | Yes |
+| `ggc-min-heapsize` of 512 MiB | 0 to 12% of a file, which is near the noise | Yes |
+| With sanitizers, the tests link `libreprise` instead of its objects | 144 MB less for each test with AddressSanitizer | Yes |
+| `clear_shadow_mmap_threshold` of 4 MB for ThreadSanitizer. A remapped shadow page is read and then written, so it faults twice and flushes the TLBs | A tracing test: 4.4 s become 1.7. Random programs: 2.3 become 1.8. At 16 MB, which includes the stacks, tests with many processes lose | Yes |
+| Huge pages for that shadow | From a third less to twice as much | No |
+| GCC 16's libtsan under GCC 12's code | A further 25%, but a runtime that users of `make test` lack | No |
+| Huge pages for clang-tidy's heap | 10% on two files. Nothing for GCC | Yes |
+| clang-tidy starts after the sanitizer builds, for which tests wait | Not measured by itself | Yes |
+| `chattr +T` on the temporary directory. ext4 without a journal scans the recently deleted inodes of a group | That scan was up to 21% of a short run, and 2% of all tests | Yes |
+| Precompiled headers again, with `-Og` | 10 to 25% | No |
+| Fewer cores for each test, by affinity | Not measured. It would change the default worker counts, and turn off compiled schedules | No |
+
+The release build fell from 4,918 to 3,686 s of CPU, its tests from 9,789 to 7,927 s, and the thread sanitizer's build from 2,130 to 1,613 s. The later figures are from
+a machine with a load of 100 to 180, where contention also ends some spinning.
+
+Starting a run of 2 nodes costs 0.2 s, with no part above a tenth. Hashing, etcd and the harness's imports (0.07 s) were wrong guesses, and so was the linker (2% of the release build).
+`nlohmann/json.hpp` instantiates its parser for `operator""_json` in every file that includes it, which is 7% of Clang's parsing, and version 3.11.2 has no switch for that.
+
 ## Wrong guesses
 
 - We expected parsing to dominate, and precompiled headers to save a third. Parsing is 35 to 55% of a file, but most of that instantiates templates,

@@ -77,3 +77,4 @@ The `engine-*-delays-stop` cases spend most of their time in the stop that they 
 | `ATakeoverCreatesUnlistedFilesThatCannotContinueOthers` | 1 of 1 full run; always with a delay of 1 s on two nodes | The test's "local" directory is shared, so a slower node found rank 0's log. A wait now separates the look-up from the creation |
 | known-3.2-look-ups-grow-checkpoints | 1 of 1 full run | Its 3,100 steps exceeded a timeout of 80 s beside the builds. A step takes as long as in 0.5.0. The case compares sizes, and now has 200 s |
 | `LaunchContextTest` under the thread sanitizer | 11 of 96 | A real race: a library called `getenv` on the storage thread while the program called `setenv` |
+| `store_test.test_a_defective_array_is_reported_only_when_it_is_loaded` with several workers | 0 of 22 under load; 2 of 2 with a delay of 0.2 s after a worker has posted a result | The program rewrote a file after it had got its reader's result, but before that operation had ended. That restarts it with synchronous launches, and its paths were random. They are now fixed, and 13 of 13 runs with the delay pass, 8 of them after a restart. The restart itself is needless, and remains |

@@ -2,8 +2,8 @@
 
 ## The finite check
 
-The state before a task is gone when it returns, so the check scans each written view twice. A flag for each field that
-would skip the first scan was rejected: writes, loads, restores and migrations on any node can bring in a NaN.
+The state before a task is gone when it returns, so the check scans a written view before and after it. One flag for each field cannot
+replace the first scan: writes, loads, restores and migrations on any node can bring in a NaN.
 
 | Share of the scans in `coastal`'s samples (perf, one worker, a loaded machine) | SSE2 | With AVX2 and AVX-512 clones |
 | --- | --- | --- |
@@ -11,7 +11,26 @@ would skip the first scan was rejected: writes, loads, restores and migrations o
 | Explicit, `--refine 2` | 8.2% | 6.8% |
 | Implicit, `--refine 2` | 17% | 13.5% |
 
-The bookkeeping adds 0.7 to 3%. The first scan also prefetches for the task, so these overstate the cost.
+Three causes made the implicit solver 25 to 95% slower on 16 workers, although these shares suggested 12 to 14%:
+
+- The check turned off compiled schedules, since they run plain tasks without it. With the check, no task is now plain.
+- Each written view took one mutex and one reference count for its field. The last field of a slot is now an atomic pointer.
+- The first scan was half of the scans' cost. It is now omitted if the same view was finite after its last writer, and the field's version on this node is unchanged.
+  A task that is not scanned, or leaves a NaN, increases that version. A fold or a write across nodes turns the omission off for the field.
+  Restores and migrations need nothing, since they replace the views' plans.
+
+We timed the tasks of one run, which switched between the variants at random every 101 tasks (`--refine 3 --tiles 82`, 2 workers, a loaded machine).
+
+| Added time in tasks | Implicit | Explicit |
+| --- | --- | --- |
+| Both scans, in three runs | 15.6%, 16.4%, 10.3% | 9.6%, 7.0%, 8.7% |
+| Never the first, which is wrong, in the first two runs | 9.2%, 8.2% | 7.3%, 4.5% |
+| The first only when needed, in the third | 6.8% | 4.6% |
+| Both, with aligned loads in four streams or with prefetching, in the second. Not kept | 13.0%, 15.9% | 7.1%, 7.6% |
+
+Floating-point flags cannot replace the second scan: a task that assigns NaN, or uses a NaN argument, raises none.
+
+Before these changes, the bookkeeping added 0.7 to 3% on one worker.
 
 Land is the hard part. With two time levels, the second one turns from 0 into NaN in the first step. Exempting fresh fields
 would miss a division by zero in the first step. Floating-point flags fail because NumPy clears them, and the sign of a NaN
