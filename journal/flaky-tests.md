@@ -65,6 +65,16 @@ Tracing all file calls of stress-many-continued-files took 32 s instead of 9 s.
 **Kept.** exits-early-exit-waits-30-seconds and files-former-coordinator-stalls detect a timer of 30 s by limits of 20 and 13 s, and have no operation to count.
 The `engine-*-delays-stop` cases spend most of their time in the stop that they test. Their sleeps, like most others in the cases, are the timing of the fault.
 
+## Without root, and fixed sleeps
+
+As `nobody` on 2 cores, we ran the first test of most suites and all on packages and permissions: 319 passed, and 9 were listed as skipped. The 11 of `Promises` could not
+start root's Python, which the build had found; they now use the module's. Of five of their commands, run by hand, two passed and three reported a skip.
+
+`ANodeThatStartsWithAFullDiskWaitsForSpace` now waits for the node's message instead of 1 s. The other sleeps of the C++ tests are injected delays, or show that something does not happen.
+Five cases sleep until "the other programs exit", and then for their agents' reports, which nothing shows. They are unchanged, since their bugs are not in a release with which to check a shorter wait.
+
+The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on 2 cores of a machine with a load of 70 to 180, in 96 to 227 s. Their one stall remains unexplained.
+
 ## Failures in full runs after these fixes
 
 | Test | Rate under load | Cause |

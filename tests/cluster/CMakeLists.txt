@@ -13,6 +13,6 @@ reprise_add_test(epoch_search_test SOURCES epoch_search_test.cpp peers_test.cpp
                  LIBRARIES reprise_cluster reprise_simulator)
 reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system)
 reprise_add_test(command_test SOURCES command_test.cpp standard_output_test.cpp
-                 DEPENDS reprise_cli step_program counter_program PROCESSORS 2)
-reprise_add_test(wrapper_script_test SOURCES wrapper_script_test.cpp DEPENDS reprise_cli step_program PROCESSORS 2)
+                 DEPENDS reprise_cli step_program counter_program)
+reprise_add_test(wrapper_script_test SOURCES wrapper_script_test.cpp DEPENDS reprise_cli step_program)
 reprise_add_test(resized_tile_map_test SOURCES resized_tile_map_test.cpp LABEL sanitize)

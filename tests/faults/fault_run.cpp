@@ -266,6 +266,10 @@ CommandResult MachineRun::wait_for_result(int node) {
   return result;
 }
 
+bool MachineRun::wait_for_message(int node, std::string_view message) const {
+  return wait_until([&] { return nodes_[node]->read_standard_error().find(message) != std::string::npos; });
+}
+
 void MachineRun::kill_node(int node) {
   const std::vector<pid_t> children = list_children(nodes_[node]->get_pid());
   signal_node(node, SIGKILL);

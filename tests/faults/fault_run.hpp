@@ -93,6 +93,8 @@ class MachineRun : public CheckedRun {
   CommandResult wait_for_result(int node);
   /// Returns the exit status.
   int wait_for_node(int node);
+  /// Returns whether `message` appears on the node's standard error in time.
+  [[nodiscard]] bool wait_for_message(int node, std::string_view message) const;
   /// Signals the agent and its children.
   void signal_node(int node, int signal_number);
   /// Waits until each thread of the agent has one of `states`, which are letters as in ps.

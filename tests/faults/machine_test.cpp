@@ -328,14 +328,15 @@ TEST(MachineRun, ANodeThatStartsWithAFullDiskWaitsForSpace) {
   if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0) {
     GTEST_SKIP() << "needs the privilege to create a mount namespace";
   }
-  for (const char* mount_options : {"size=4k", "size=4k,nr_inodes=2"}) {
+  for (const auto& [mount_options, message] : {std::pair("size=4k", "is unavailable until it can write"),
+                                               std::pair("size=4k,nr_inodes=2", "waiting for disk space")}) {
     MachineRun run(Workload::steps, 1, 1);
     const fs::path disk = run.get_run_directory();
     create_directories(disk);
     ASSERT_EQ(mount("disk", disk.c_str(), "tmpfs", 0, mount_options), 0);
     write_file(disk / "filler", std::string(4096, ' '));
     run.start_all_nodes();
-    std::this_thread::sleep_for(std::chrono::seconds(1));
+    ASSERT_TRUE(run.wait_for_message(0, message)) << message;
     ASSERT_EQ(mount("disk", disk.c_str(), "tmpfs", MS_REMOUNT, "size=400m,nr_inodes=1000"), 0);
     run.finish();
     umount2(disk.c_str(), MNT_DETACH);

@@ -1,4 +1,4 @@
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
+find_package(Python REQUIRED COMPONENTS Interpreter)
 
 # The recorder sees only the public headers.
 add_executable(promise_recorder recorder.cpp launch_table.cpp)
@@ -9,7 +9,7 @@ add_executable(file_program file_program.cpp)
 set_target_properties(file_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(file_program PRIVATE reprise::reprise)
 
-set(python ${Python3_EXECUTABLE} -B)
+set(python ${Python_EXECUTABLE} -B)
 set(drive_faults ${python} ${CMAKE_CURRENT_SOURCE_DIR}/drive_faults.py --build-directory ${PROJECT_BINARY_DIR})
 reprise_add_command_test(Promises.CheckerRejectsCorruptedRecords
                          ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
