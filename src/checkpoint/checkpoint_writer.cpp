@@ -90,13 +90,32 @@ void CheckpointWriter::send_report(const Report& report) {
   store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
 }
 
-// A holder has the pack on its own disk, and already exchanges copies with the other holders.
+// The node with the writer's index has loaded the pack's tiles. With a copy of its own, it need not write them again.
+// Otherwise a holder has the pack on its own disk, and already exchanges copies with the other holders.
 bool CheckpointWriter::is_repaired_here(const Pack& pack) const {
+  const std::uint32_t writer_index = pack.id.writer_index;
+  if (writer_index < options_.members.size() &&
+      (is_holder(pack, options_.members[writer_index].id) ||
+       !std::ranges::all_of(pack.holders, std::bind_front(&CheckpointWriter::is_member, this))))
+    return writer_index == options_.node_index;
   for (const NodeId holder : pack.holders) {
     const auto member = member_indices_.find(holder);
     if (member != member_indices_.end()) return member->second == options_.node_index;
   }
   return pack.checksum[0] % options_.members.size() == options_.node_index;
+}
+
+bool CheckpointWriter::repair_resumed_pack(const Pack& pack, std::vector<Pack>& changed_packs) {
+  const auto is_on_member = std::bind_front(&CheckpointWriter::is_member, this);
+  Pack repaired = pack;
+  // Members replace the copies on spares: those of outputs, which node 0 would have to verify at every checkpoint, and
+  // those of a failed node that has returned, whose successor needs them.
+  if ((pack.id.is_output() || !is_holder(pack, options_.members[options_.node_index].id)) &&
+      !store_.are_spares_required() && std::ranges::any_of(pack.holders, is_on_member))
+    std::erase_if(repaired.holders, std::not_fn(is_on_member));
+  if (!store_.repair_copies(repaired).is_success) return false;
+  if (!std::ranges::is_permutation(repaired.holders, pack.holders)) changed_packs.push_back(std::move(repaired));
+  return true;
 }
 
 void CheckpointWriter::repair_checkpoint(Manifest manifest) {
@@ -105,11 +124,8 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   Report own_report;
   // The whole run waits for the node that restores the lost node's tiles, from the holders that have most to repair.
   store_.start_yielding_to_restores(max_repair_delay);
-  for (Pack& pack : manifest.packs) {
-    if (!is_repaired_here(pack)) continue;
-    const std::vector<NodeId> previous_holders = pack.holders;
-    own_report.is_complete &= store_.repair_copies(pack).is_success;
-    if (!std::ranges::is_permutation(pack.holders, previous_holders)) own_report.packs.push_back(pack);
+  for (const Pack& pack : manifest.packs) {
+    if (is_repaired_here(pack)) own_report.is_complete &= repair_resumed_pack(pack, own_report.packs);
   }
   update_reusable_packs(own_report.packs);
   repair_output_packs(manifest, own_report);
@@ -135,20 +151,12 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
 void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
-  const auto is_member = [this](NodeId id) { return member_indices_.contains(id); };
   std::set<PackId> ids;
   for (const OutputSegment& segment : manifest.output_segments) {
-    for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
+    for (const Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
       ids.insert(pack.id);
       if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
-      const std::vector<NodeId> previous_holders = pack.holders;
-      // Members replace the copies on spares, which node 0 would have to verify at every checkpoint.
-      if (!store_.are_spares_required() && std::ranges::any_of(pack.holders, is_member))
-        std::erase_if(pack.holders, std::not_fn(is_member));
-      const bool is_repaired = store_.repair_copies(pack).is_success;
-      if (is_repaired && !std::ranges::is_permutation(pack.holders, previous_holders))
-        report.output_packs.push_back(std::move(pack));
-      report.is_complete &= is_repaired;
+      report.is_complete &= repair_resumed_pack(pack, report.output_packs);
     }
   }
   // These lists are never rewritten, so a later read finds the new copies by asking all nodes.

@@ -55,6 +55,9 @@ class CheckpointWriter {
 
   [[nodiscard]] bool is_root() const { return options_.node_index == 0; }
   [[nodiscard]] bool is_repaired_here(const Pack& pack) const;
+  [[nodiscard]] bool is_member(NodeId id) const { return member_indices_.contains(id); }
+  /// Returns whether `pack` has the required copies, and appends it to `changed_packs` if its holders have changed.
+  bool repair_resumed_pack(const Pack& pack, std::vector<Pack>& changed_packs);
   void update_reusable_packs(std::span<const Pack> packs);
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);

@@ -90,18 +90,19 @@ TEST(SaveTest, UnchangedTilesAreNotRewrittenAfterARestart) {
   EXPECT_EQ(run.resumed_step, 3);
 }
 
-TEST(SaveTest, TheFirstCheckpointAfterARecoveryRepeatsNoRepair) {
+TEST(SaveTest, TheFirstCheckpointAfterARecoveryWritesNoUnchangedTile) {
   constexpr std::size_t tile_bytes = 100'000;
-  SimulatedRun run({.workload = {.tile_count = 3, .constant_tile_bytes = tile_bytes, .output_bytes = 0}});
-  run.start_epoch({0, 1, 2}, {3});
-  ASSERT_TRUE(run.run_to_step(3));
-  run.lose_power(2);
-  run.start_epoch({0, 1, 3});
-  ASSERT_TRUE(run.run_to_step(3));
-  take_total_counters(run, 4);
-  ASSERT_TRUE(run.run_to_step(4));
-  // Only the spare writes its constant tile again.
-  EXPECT_LT(take_total_counters(run, 4).written_bytes, 3 * tile_bytes + tile_bytes / 2);
+  for (const bool does_node_return : {false, true}) {
+    SimulatedRun run({.workload = {.tile_count = 3, .constant_tile_bytes = tile_bytes, .output_bytes = 0}});
+    run.start_epoch({0, 1, 2}, {3});
+    ASSERT_TRUE(run.run_to_step(3));
+    run.lose_power(2);
+    run.start_epoch({0, 1, 3}, std::vector<NodeId>(does_node_return ? 1 : 0, 2));
+    ASSERT_TRUE(run.run_to_step(3));
+    take_total_counters(run, 4);
+    ASSERT_TRUE(run.run_to_step(4));
+    EXPECT_LT(take_total_counters(run, 4).written_bytes, tile_bytes / 2) << does_node_return;
+  }
 }
 
 TEST(SaveTest, OnlyReferencedPacksRemainAndTheirNumberIsBounded) {
