@@ -50,8 +50,7 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction, std::sp
       list != nullptr && stream_.layout.node_count == 1 && list->is_list && list->result_buffer != nullptr &&
       list->result_buffer->attach_reduction(*reduction, result))
     return;
-  if (reduction && engine_.start_if_critical(*reduction, futures, result))
-    return engine_.get_executor().start_overlapping();
+  if (reduction && engine_.start_if_critical(*reduction, futures, result)) return;
   Collectives::Request request;
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
     FutureState& future = get_state(futures[ordinal]);

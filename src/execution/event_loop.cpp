@@ -23,8 +23,6 @@ constexpr Duration busy_socket_poll_interval = 16us;
 constexpr Duration max_borrow_duration = 4ms;
 /// From this mean duration of the issuing thread's operations on, idle workers move messages during its tasks.
 constexpr Duration min_served_task_duration = 1500ns;
-/// The fragments and calls up to the next reduction of a typical solver.
-constexpr std::uint32_t max_overlapping_call_count = 4;
 constexpr Duration tick_interval = 1ms;
 constexpr Duration round_trip_measurement_interval = 250ms;
 /// How long issuing may keep a node's only worker from running tasks.
@@ -78,7 +76,7 @@ void EventLoop::begin_loop() {
 bool EventLoop::run_batch() {
   if (schedule_.take_order_change() && has_long_tasks()) scheduler_.reorder_tasks();
   const std::uint64_t first_pending = scheduler_.get_first_pending();
-  const std::size_t count = scheduler_.run_operations(batch_size_, true);
+  const std::size_t count = scheduler_.run_operations(batch_size_);
   const bool is_out_of_work = count < batch_size_;
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
@@ -203,22 +201,6 @@ void EventLoop::service_from_issue() {
     }
     messenger_.flush();
   }
-}
-
-void EventLoop::start_overlapping() {
-  // The order of long tasks depends on the operations that follow them, so issuing must stay ahead.
-  const bool has_fixed_order = scheduler_.is_running_fragments() || (options_.worker_count == 1 && !has_long_tasks());
-  if (has_fixed_order && options_.may_spin && options_.layout.node_count > 1 && !messenger_.needs_socket_polls())
-    overlapping_call_count_ = max_overlapping_call_count;
-}
-
-void EventLoop::overlap_with_issuing() {
-  --overlapping_call_count_;
-  const FloatEnvironmentScope scope;
-  messenger_.poll_quickly();
-  if (scheduler_.run_operations(max_batch_size, false) == 0) return;
-  if (runner_.has_posted_results()) runner_.deliver_posted_results();
-  messenger_.flush();
 }
 
 void EventLoop::handle_tick(Duration idle_duration) {

@@ -74,11 +74,7 @@ class EventLoop final : public ExecutionState {
   /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
   void make_progress() {
     if (++progress_call_count_ % 16 == 0) service_from_issue();
-    if (overlapping_call_count_ != 0) overlap_with_issuing();
   }
-  /// A reduction has started that the next tasks need. For a few calls, make_progress() then runs every ready
-  /// operation, so that issuing fills the waits for other nodes.
-  void start_overlapping();
   /// Runs no task.
   void send_ready_messages() {
     scheduler_.run_transfers();
@@ -175,7 +171,6 @@ class EventLoop final : public ExecutionState {
   /// Sends the frames that no further send of their round will join, and those that `frame_interval_` allows.
   void flush_complete_frames();
   void service_from_issue();
-  void overlap_with_issuing();
   void handle_tick(Duration idle_duration);
 
   ExecutionOptions options_;
@@ -190,7 +185,6 @@ class EventLoop final : public ExecutionState {
   std::size_t batch_size_ = 1;
   bool is_loop_start_ = false;
   std::uint64_t progress_call_count_ = 0;
-  std::uint32_t overlapping_call_count_ = 0;
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
   Duration last_frame_time_{};

@@ -42,7 +42,6 @@ class Executor {
   void flush_before_return() { loop_.flush_before_return(); }
   void send_ready_messages() { loop_.send_ready_messages(); }
   void make_progress() { loop_.make_progress(); }
-  void start_overlapping() { loop_.start_overlapping(); }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }
   [[nodiscard]] std::uint64_t get_first_pending() const { return scheduler_.get_first_pending(); }

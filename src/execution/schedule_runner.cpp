@@ -290,21 +290,19 @@ bool ScheduleRunner::run_step(std::size_t lane_index, WorkerScratch& scratch) {
 
 // After an exception the lane stays locked, so the task that has failed does not run again.
 std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& scratch, ProgressThread* progress_thread,
-                                             absl::FunctionRef<bool(bool)> serve) {
+                                             absl::FunctionRef<void()> after_task) {
   const auto count_poll = [this] {
     issuer_poll_count_.store(issuer_poll_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   };
   count_poll();
   if (is_issuer_lane_locked_.exchange(true, std::memory_order_acquire)) return 0;
   std::size_t count = 0;
-  while (count < limit) {
-    const Entry* entry = find_ready_step(0);
-    if (entry != nullptr) {
+  for (const Entry* entry = nullptr; count < limit && (entry = find_ready_step(0)) != nullptr; ++count) {
+    {
       const ProgressThread::Lease lease(progress_thread);
       run_ready_step(0, *entry, scratch);
-      ++count;
     }
-    if (!serve(entry != nullptr)) break;
+    after_task();
   }
   count_poll();
   is_issuer_lane_locked_.store(false, std::memory_order_release);

@@ -45,10 +45,10 @@ class ScheduleRunner {
                     std::uint64_t position);
   /// Publishes the fragments that follow no unfinished operation of another kind, and returns whether there were any.
   bool start_fragments(std::uint64_t first_pending);
-  /// Runs up to `limit` tasks of lane 0, each under a lease of `progress_thread`, and returns their number. After each
-  /// task, and whenever none is ready, it calls `serve`, and ends if that returns false.
+  /// Runs up to `limit` tasks of lane 0, each under a lease of `progress_thread`, and returns their number. Calls
+  /// `after_task` after each.
   std::size_t run_issuer_tasks(std::size_t limit, WorkerScratch& scratch, ProgressThread* progress_thread,
-                               absl::FunctionRef<bool(bool has_run_task)> serve);
+                               absl::FunctionRef<void()> after_task);
   /// Calls `unblock` with the index of each transfer whose predecessors have finished, once.
   void unblock_transfers(absl::FunctionRef<void(std::uint64_t)> unblock);
   /// Completes the lists whose points on this node have finished, and returns their number.

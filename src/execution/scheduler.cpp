@@ -21,8 +21,6 @@ constexpr auto steal_delay = std::chrono::microseconds(10);
 constexpr int polls_per_clock_read = 32;
 /// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
 constexpr std::size_t max_tasks_between_fragments = 64;
-/// It polls a compiled fragment this often before it returns to the event loop, which would delay its reaction.
-constexpr int max_issuer_poll_count = 16;
 
 /// For a thread that waits in a compiled fragment, and does not spin.
 void sleep_between_polls(Duration idle_duration) {
@@ -336,7 +334,7 @@ void Scheduler::add_fragment(const WorkerSchedule& schedule, LaunchArena& arena,
   if (!is_running_fragments()) return;
   cpu_spreader_.record_cpu(0);
   const FloatEnvironmentScope scope;
-  run_fragments(max_tasks_between_fragments, 0);
+  run_fragments(max_tasks_between_fragments);
 }
 
 void Scheduler::start_fragments() {
@@ -357,17 +355,10 @@ std::size_t Scheduler::serve_fragments() {
   return count;
 }
 
-std::size_t Scheduler::run_fragments(std::size_t limit, int poll_count) {
+std::size_t Scheduler::run_fragments(std::size_t limit) {
   std::size_t served_count = serve_fragments();
-  if (served_count != 0 || (is_distributed_ && messenger_.needs_socket_polls())) poll_count = 0;
-  const auto serve = [&](bool has_run_task) {
-    if (!has_run_task && poll_count-- <= 0) return false;
-    if (!has_run_task && is_distributed_) messenger_.poll_quickly();
-    served_count += serve_fragments();
-    if (has_run_task || served_count != 0) poll_count = 0;
-    return true;
-  };
-  const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(), serve);
+  const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(),
+                                                             [&] { served_count += serve_fragments(); });
   return served_count + task_count;
 }
 
@@ -460,11 +451,10 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   }
 }
 
-std::size_t Scheduler::run_operations(std::size_t limit, bool may_poll) {
+std::size_t Scheduler::run_operations(std::size_t limit) {
   if (!is_concurrent_) return run_on_issuer<false>(limit);
   cpu_spreader_.record_cpu(0);
-  return is_running_fragments() ? run_fragments(limit, may_poll ? max_issuer_poll_count : 0)
-                                : run_on_issuer<true>(limit);
+  return is_running_fragments() ? run_fragments(limit) : run_on_issuer<true>(limit);
 }
 
 void Scheduler::reorder_tasks() {

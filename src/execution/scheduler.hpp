@@ -141,8 +141,7 @@ class Scheduler {
   bool has_ready_task(Round round);
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
-  /// With `may_poll`, it may wait for about a microsecond if none is ready.
-  std::size_t run_operations(std::size_t limit, bool may_poll);
+  std::size_t run_operations(std::size_t limit);
   /// Runs the ready sends and receives, and returns their number.
   std::size_t run_transfers() {
     if (is_running_fragments()) return serve_fragments();
@@ -287,7 +286,7 @@ class Scheduler {
   /// of both.
   std::size_t serve_fragments();
   /// As run_operations, while is_running_fragments().
-  std::size_t run_fragments(std::size_t limit, int poll_count);
+  std::size_t run_fragments(std::size_t limit);
   /// Returns whether the worker should steal next.
   bool wait_for_work(std::size_t worker_index, Duration start_time, Duration spin_duration);
   /// Returns nothing after `max_duration`, and otherwise as wait_for_work.
