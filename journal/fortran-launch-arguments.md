@@ -35,3 +35,7 @@ A Fortran wrapper would hide the caller's return address, which locates a launch
 
 **Cost.** With gfortran 12, a launch of another node takes 39 ns instead of 22 ns: the best times of `launch-cost` on a loaded machine. The caller pushes
 19 more words, and the callee converts the descriptors. Copying them as an array cost 6 ns more, and unrolling the reads of the lengths gained nothing.
+
+A launch of another node is now matched on gfortran's own descriptors, and reads the hidden lengths only if it has a 32-bit integer, which
+could be a wide text. In three alternating runs on a quiet EPYC it took 29.8 ns (29.1-53.2), against 23.2 (23.0-23.7) for 0.5.0. On a loaded machine
+the change alone gave 25 to 20 ns. **It is still slower than the release.** The caller's 19 further pushes remain, and they belong to the `type(*)` dummies.

@@ -74,19 +74,9 @@ task, against 16 and 18 with 0.5.0, in two runs on the busy machine. C4 and C5 w
 
 ## What remains
 
-- **C1 on one node.** In the profile, about a third of the issuing thread's samples are issuing and retiring, 4 to 5 µs an iteration.
-  That and the threads' 7.7 µs add up to the measured time, so little of it overlaps: a lane that becomes ready during a launch waits.
-  The next steps are a cheaper launch and `reduce` (futures, their retention, `publish_mark`), and polling lane 0 inside them.
-- **`poisson 1024`** is not compiled, since its launches take over 200 µs. It was not profiled; stealing is the suspect. Raising
-  `max_compiled_launch_duration` would let the selector decide, but then `coastal` must be measured again.
-- **C4.** The entry costs the same at any tile count, but `Coherence::is_satisfied` and `apply_exit` still visit each tile's ghost copies,
-  and the issuing thread folds each reduction once more when it retires. Two recordings that follow each other could skip the first.
-- **Several nodes compile nothing**, so messages and migrations never occur inside a compiled fragment, and the ring's queues all remain.
-  Plan: sends, receives and folds stay in the ring at their own indices. A lane waits for one by reading its state. A task that one of them
-  follows gets a proxy in the ring, which the issuing thread finishes when the lane's counter passes it. Leaving must not drain, since
-  a peer may wait outside the runtime, so it turns all unfinished tasks into proxies. The selector needs a signal that the peers' rates do not set.
+[schedules-on-several-nodes.md](schedules-on-several-nodes.md) continues this, and has the current figures.
+
 - **Single launches** are not compiled. A fragment of them keeps only one or two lanes busy, so it needs waits on more than one predecessor.
-- **The memory of schedules** is not counted against the trace cache. It is 24 bytes for each task and variant, plus the waits.
 - **128 cores and several NUMA domains.** Every worker reads every worker's result line, and without a reduction also every counter of finished
   fragments. That is 16,000 transfers at 128 workers, so both need two levels, one for each L3 domain. First touch already happens on a tile's
   worker unless that task is stolen, but memory stays local only if workers are bound to their domain, which needs hwloc. The machines here have one domain.
