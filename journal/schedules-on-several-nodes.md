@@ -60,7 +60,8 @@ for `poisson 1024` far more, because MPI took 612 to 1,380 µs.
 The cycles of a release are those of `Engine::release_operations` without the tasks that it runs, as the mean of the fastest 95%.
 
 The dynamic scheduler's 3.17 on 4 nodes is above the 2.28 of the first table. The machines were different instances, and the two builds were
-not alternated, so a regression is not excluded.
+not alternated. But 16 nodes took the same time in both series, and `advection 128` also rose, from 1.71 to 2.14. The suspect is the idle workers' service, which
+began at 1.5 µs an operation in these runs. It now begins at 10 µs, so it no longer applies to `poisson 256`. That change is not measured.
 
 ## Results
 

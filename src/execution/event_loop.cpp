@@ -21,8 +21,6 @@ constexpr Duration idle_full_poll_interval = 250us, busy_full_poll_interval = 2m
 constexpr Duration busy_socket_poll_interval = 16us;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
-/// From this mean duration of the issuing thread's operations on, idle workers move messages during its tasks.
-constexpr Duration min_served_task_duration = 1500ns;
 constexpr Duration tick_interval = 1ms;
 constexpr Duration round_trip_measurement_interval = 250ms;
 /// How long issuing may keep a node's only worker from running tasks.
@@ -210,8 +208,9 @@ void EventLoop::handle_tick(Duration idle_duration) {
     frame_interval_ = messenger_.measure_high_round_trip_time();
     scheduler_.set_stealing_by_round(frame_interval_.has_value());
   }
+  // To move the state of the messages to another core and back takes longer than a short task.
   scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin &&
-                                    task_duration_ >= min_served_task_duration);
+                                    has_long_tasks());
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   const std::uint64_t first_pending = scheduler_.get_first_pending();

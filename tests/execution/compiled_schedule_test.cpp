@@ -171,7 +171,7 @@ TEST(CompiledSchedule, IssuesOtherFragmentsWhileAPeerIsOutsideTheRuntime) {
 }
 
 void shift_slowly(Read<Word> input, Write<Word> output) {
-  std::this_thread::sleep_for(std::chrono::microseconds(20));
+  std::this_thread::sleep_for(std::chrono::microseconds(200));
   output[0] = mix_words(input[0], 1);
 }
 
