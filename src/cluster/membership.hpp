@@ -1,4 +1,4 @@
-// The nodes of a run, and which of them vote. docs/fault-tolerance.md describes how that changes.
+// The nodes of a run, and which of them vote. docs/recovery.md describes how that changes.
 #pragma once
 
 #include <optional>

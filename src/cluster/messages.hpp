@@ -1,4 +1,4 @@
-// The messages between agents. docs/fault-tolerance.md describes the protocol.
+// The messages between agents. docs/recovery.md describes the protocol.
 //
 // An agent is named by its NodeId. Within an epoch, an active node also has a rank, which is the runtime's node index.
 // The active nodes form a tree in rank order, whose root is the coordinator. Spares are further children of the

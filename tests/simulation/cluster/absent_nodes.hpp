@@ -1,4 +1,4 @@
-// When a run may wait for destroyed nodes. This restates the table in docs/fault-tolerance.md without calling the
+// When a run may wait for destroyed nodes. This restates the table in docs/recovery.md without calling the
 // agents' own rule, so that a mistake in that rule fails the liveness check.
 #pragma once
 
