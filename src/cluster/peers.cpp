@@ -102,8 +102,10 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
     endpoint_.send(event.connection, "", pong_frame_type);
     return std::nullopt;
   }
-  // A peer with a new address may reach this agent while the link still tries the old one.
-  if (Link& own_link = links_[peer]; own_link.is_open) own_link.unanswered_tick_count.reset();
+  // The peer may use a new connection while the link is in TCP's backoff, or still tries the peer's former address.
+  Link& own_link = links_[peer];
+  if (own_link.connection == event.connection || (own_link.is_open && !endpoint_.is_unresponsive(own_link.connection)))
+    own_link.unanswered_tick_count.reset();
   if (event.frame_type == pong_frame_type) return std::nullopt;
   return Delivery{peer, decode<Message>(event.data)};
 }

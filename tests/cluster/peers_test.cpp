@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 #include "cluster/agent.hpp"
 #include "cluster/join_client.hpp"
 #include "cluster/mock_host.hpp"
@@ -24,7 +26,7 @@ AgentConfig create_config(NodeId id) {
   return config;
 }
 
-/// Node 0 sends `Join` when a test asks for it, and node 1 never answers.
+/// A node sends `Join` to the other one when a test asks for it, and never answers.
 class PeersTest : public ::testing::Test {
  protected:
   PeersTest() {
@@ -36,8 +38,8 @@ class PeersTest : public ::testing::Test {
     }
   }
 
-  void send_message() {
-    is_message_due = true;
+  void send_message(NodeId sender = 0) {
+    due_sender = sender;
     simulation.run_for(1s);
   }
 
@@ -48,14 +50,16 @@ class PeersTest : public ::testing::Test {
       tick_time += config.get_heartbeat_interval();
       while (clock.get_time() < tick_time) {
         const auto delivery = peers.receive(tick_time - clock.get_time());
-        if (delivery) ++(delivery->message ? message_count : loss_count);
+        if (delivery) ++(delivery->message ? message_counts.at(config.id) : loss_count);
       }
-      if (config.id == 0 && std::exchange(is_message_due, false)) peers.send(1, Join{});
+      if (due_sender != config.id) continue;
+      due_sender.reset();
+      peers.send(1 - config.id, Join{});
     }
   }
 
-  bool is_message_due = false;
-  int message_count = 0;
+  std::optional<NodeId> due_sender;
+  std::array<int, 2> message_counts{};  ///< By receiver.
   int loss_count = 0;
   simulation::Simulation simulation{0};
 };
@@ -63,7 +67,7 @@ class PeersTest : public ::testing::Test {
 TEST_F(PeersTest, KeepsAConnectionWhoseMessageNeedsNoAnswer) {
   send_message();
   simulation.run_for(1min);
-  EXPECT_EQ(message_count, 1);
+  EXPECT_EQ(message_counts[1], 1);
   EXPECT_EQ(loss_count, 0);
 }
 
@@ -74,7 +78,23 @@ TEST_F(PeersTest, ReplacesAConnectionThatAPartitionHasStalled) {
   simulation.run_for(1min);
   simulation.get_network().unblock_links();
   send_message();
-  EXPECT_EQ(message_count, 2);
+  EXPECT_EQ(message_counts[1], 2);
+}
+
+TEST_F(PeersTest, ReplacesAStalledConnectionAlthoughThePeerSendsOnAnother) {
+  send_message(0);
+  simulation.get_network().block_link("host0", "host1");
+  // Node 0 takes the next message for an answer and keeps the stalled connection. Node 1 gives it up.
+  send_message(0);
+  send_message(1);
+  simulation.get_network().block_link("host1", "host0");
+  simulation.run_for(1min);
+  simulation.get_network().unblock_links();
+  for (int count = 0; count < 8; ++count) send_message(count % 2 == 0 ? 1 : 0);
+  const int earlier_count = message_counts[1];
+  send_message(0);
+  EXPECT_EQ(message_counts[1], earlier_count + 1);
+  EXPECT_EQ(loss_count, 0) << "node 0 has kept the connection until its next retransmission was reset";
 }
 
 /// Returns what node 1, with `config`, learns from an agent of node 0 that has no epoch.
