@@ -48,9 +48,28 @@ One wrong guess: that a leaving spare needs only a flag in the list of peers. Pr
 active node still counted, and the drain left two. Reading the code and one of 3,000 simulated schedules found it independently.
 
 On separate disks and networks, `coastal` went from 12 machines to 3, and outlived its 4 first machines through 4 joins, 2 drains and 2 signals with no recovery.
-Both runs had the checksum and the 22 files of a run without faults. A node left 2.6 to 3.7 s after the request, on a heavily loaded machine. The time that the run loses was not measured.
+Both runs had the checksum and the 22 files of a run without faults. A node left 2.6 to 3.7 s after the request, on a heavily loaded machine.
 
 `reprise drain` and `reprise resize` reach the run through a file beside its status. A socket would need the launcher's secret, which is in no file, and would not work from a login node.
+
+### Time lost (R5)
+
+docs/performance.md has the figures: 0.5 to 0.9 s for each handover on one quiet machine, and 0.99 s in the worst run. The nine runs with changes had the checksum of those without, and no recovery.
+
+| Phase, on 16 nodes | Seconds |
+| --- | --- |
+| From the start of the checkpoint until all programs stand by | 0.47 to 0.74 |
+| New epoch and loading | 0.04 to 0.16 |
+
+The first method fitted lines through the progress in the status. That is written once a second, and gave 0.4 to 1.5 s for like changes. The difference in wall time over four changes needs no fit.
+
+A timeline showed a second full checkpoint 0.3 s into the next epoch. The drain had asked for it to get its copies rebuilt, although the repair with which an epoch begins commits them anyway.
+It now waits 5 s for that repair. The gain was not timed by itself.
+
+The target cannot hold for a large state: the programs wait for a whole checkpoint, which takes 3 to 8 s at 1 GiB a node. It would need the tiles to move by
+migration first, and a new epoch in which the other nodes keep theirs. On separate machines with slow tunnels, 1.1 to 1.5 s passed from the start of a drain to its handover. The loss there was not measured.
+
+Under `reprise run`, a machine that had been drained after SIGTERM got a new agent 125 ms later, and then tiles again, so its end still cost a recovery. The launcher now waits 150 s.
 
 ## Three failure domains
 
@@ -62,7 +81,49 @@ lie outside the two largest domains. That bounds the load of those nodes at four
 The admission of a returning node and the handover are still separate from the membership. Roles change in every recovery, and must not wait for two more commits.
 Domains travel in the same state file, outside the versioned part.
 
+## Simulated schedules
+
+The stricter checks of journal/second-reading-of-membership-and-file-stops.md came first. Changes must now also complete after a concurrent fault, and the removed nodes return with all disks damaged
+where the guarantees allow that. Seeds 0 to 9,999 of `membership` then made about 44,000 changes in 57,000 epochs. They ran on three successive builds, none of which has the fix for seed 9046.
+No seed lost a checkpoint or had two active epochs.
+
+| Seed | Finding |
+| --- | --- |
+| 147 | The test: an agent that exited after the other faults had healed was not started again |
+| 1221 | The new check: it allowed 60 s to a workload with one checkpoint a minute. It now allows three checkpoints |
+| 9046 | The system: the coordinator answered a returning node on a connection in TCP's backoff, and took its requests on a new connection for answers. Two admissions failed, and the third was deferred for a minute |
+
+So few findings made the schedule suspect, and mutations tested it. Releasing a node before its copies are rebuilt fails at seed 9. Dropping the joint quorum went unnoticed in 100 seeds of the new `churn` schedule, whose changes overlap,
+because no fault fell between a proposal and its delivery. `churn` now also drains all nodes but three and cuts them off at that moment, and the mutation loses a checkpoint at seed 1. Without it, 200 seeds pass.
+
+## Unanswered connections
+
+The suggested repair for the race in `Peers::close_unanswered_connections` was to reset the counts at each promise. Elections that follow each other within a timeout would then keep a dead link for ever.
+Closing only what TCP reports as unresponsive would miss a link whose other direction is stalled. So a link gets a ping after half the timeout, and only one that ignores it is closed.
+The race itself was never reproduced; a test shows that a healthy link now stays open.
+
+A resize waited five minutes for a node that a cut had excluded, which the simulator had excused with a second timeout. The exclusion now ends after 30 s while a resize needs the node.
+
+## A replacement with a new address
+
+Agents cache host names, and refresh one only after a use. So those that had not talked to the replacement gave their programs the old address, and the silent link excluded it.
+Sending its numeric address along was rejected, because a machine's own name often resolves to a loopback address. Each agent now looks a name up again when it sees a new agent there.
+
 ## On separate machines that are destroyed
 
 Question: does `coastal` outlive all its first machines when they really disappear with their disks, a whole failure domain among them, and still leave the checksum
 and the files of the sequential run? One machine cannot show that, since its "disks" are directories and its lost nodes refuse connections instead of falling silent. Twelve machines of one core suffice.
+
+The run began on machines 0 to 5, in three failure domains of two, with `--refine 3 --tiles 96`. Six more joined in three other domains.
+
+| Seconds | Event | Result |
+| --- | --- | --- |
+| 8, 24, 26 | Three machines join | |
+| 16, 27 | The coordinator is drained, and then destroyed | No recovery |
+| 42 | One failure domain is destroyed | One recovery, of 8.1 s. Its votes are gone 4 s after the loss |
+| 60, 62, 100 | Three more join | |
+| 70, 84 | SIGTERM to a machine, which is then destroyed | It leaves after 5 s, with no recovery |
+| 88, 110 | The last two first machines are destroyed | Recoveries of 13.4 and 13.1 s, of which 11 s are repeated work |
+
+The 36,000 steps were sized for 200 steps/s, but these machines made 75, and the time for the cluster ran out at step 24,847. So this run gave no checksum. Of the 1,288 files on the last coordinator's disk, 1,287 equal those
+of the sequential run. The other one is the time series that was still growing.

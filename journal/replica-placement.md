@@ -47,4 +47,4 @@ each of the five ways to start nodes. The label travels with the node's promise 
 Labels do not replace the rule on adjacent machines, since a zone still consists of racks. One label on all nodes, as under a single switch, is ignored.
 
 The status derives the survivable losses from the live nodes and the quorum, not from the holders of each file, which only the programs know.
-It is silent until a checkpoint has been placed on those nodes, and does not notice a copy that was diverted from a slow or full disk.
+It is silent until a checkpoint has been placed on those nodes, and names no rack or domain while the commit record says that a slow or full disk has diverted a copy.

@@ -3,6 +3,8 @@
 This covers each existing test that changed from b18afecd to 7a3f4e69, and the new `MembershipTest`. No test was deleted.
 The verdicts come from reading alone. The repairs of pipes-fifo-with-outside-reader-hangs, the changelog and check-current-toolchain.sh were made afterwards, and then those of the FIFO controls, `SeparateDisksTest` and the container cases. The others remain.
 
+journal/membership.md has the later repairs of the first four rows, and of the two observations in `MembershipTest`.
+
 ## Weaker tests
 
 | Test | Finding | Smallest repair |
