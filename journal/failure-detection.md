@@ -61,3 +61,11 @@ outcome to every agent directly, over new connections, and waited one failure ti
 and exited; its children had not, took the closed connection for a failure, and waited for a quorum that had gone. Every
 agent now also passes the outcome to its neighbours before it exits. A test with a cut between the coordinator and a
 grandchild hangs without that and passes with it. The fix has not run on 800 machines.
+
+## One minimum for all sizes
+
+Above 64 nodes the minimum timeout was 1.5 s instead of 1 s, because more nodes have more outliers. But they have more true failures in the same proportion, so the balance
+of the two does not depend on the size. A process on each of 186 to 500 one-core machines woke every 50 ms during seven runs of `coastal`, for 90 machine-hours in all. It was late by more than 0.15 s three times,
+and at most by 0.22 s, although hosts stole up to 44% of some cores. The minimum is now 1 s wherever a node has a whole core, which saves 0.5 s in each silent failure.
+
+That sample does not show the network's delays, and cannot exclude one stall of a second in a few machine-days. A heartbeat that is a third of a second late still raises the timeout.

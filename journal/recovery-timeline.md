@@ -52,3 +52,26 @@ The last two runs were 6 to 10 s behind before their faults. The machines' speed
 
 On 32 machines, the programs run 0.2 s after the launch. `coastal` requests a checkpoint after its last step, which takes 0.9 to
 1.5 s with the last snapshot. The final checkpoint adds 0.2 s, and the exit 0.3 s. Node 0 still receives 13 MB of diagnostics from 800 nodes.
+
+## The start on 500 machines, and with large state
+
+The start had grown from 0.3 to 0.5 s on 64 machines since 0.5.0, and from 0.8 to 1.1 s on 500. There, one survivor's new process reached its `Runtime` after 21 ms, spent 260 ms of CPU time
+in the set-up of 4,096 tiles, and 20 ms in the fast-forward. The slowest machine was 0.7 s behind the median. In a local profile the set-up is flat: interning subsets takes 25 to 30 ms, in cache misses, and validating launches
+16 ms instead of 9.
+
+The likely cause is that holders write their copies with `O_DIRECT`. Every epoch begins by verifying all copies, which now reads them from the disk, on the one thread that also serves the spare.
+The spare asked for 1 MiB at a time, and each request could wait behind the verification of 8 MiB.
+
+| Change | Own gain |
+| --- | --- |
+| The spare loads with four threads, from both surviving holders. A holder delays the requests of the repair until no block has been requested for 50 ms | With 1 GiB on each of 3 nodes of one machine, the start took 3.1 s instead of 12.5. One run each, and the two parts were not timed apart |
+| No checkpoint begins before the repair has ended | Not timed. In that run, a snapshot came 2 s before the end of a repair of 17 s |
+| A node notes the holders that it has added in the repair | The first checkpoint rebuilt those copies a second time. Counted in the simulator |
+| The node with the rank of a pack's writer repairs it | The spare had no copy of its own, and so wrote all its tiles again: 4.5 GiB instead of 2.25, with a stall of 4.6 to 4.9 s. In the simulator it now writes no unchanged tile |
+
+| Not built | Why |
+| --- | --- |
+| An agent keeps its verifications across epochs | It saves the 17 s, in the background. But a copy that is corrupted shortly before a recovery would count for the next commit, which the simulator's check refused |
+| Followers that start when a node is suspected | They would hide the set-up, 0.6 to 0.8 s on 500 machines, in the idle time of the detection. But the suspicion comes only 0.5 s before the verdict, and every stall of a machine would start a second process on all nodes |
+
+The new epoch's balancer also moved 2,168 tiles 7 s after the recovery, which cost 2.5 s that no report attributes to the failure.

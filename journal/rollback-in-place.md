@@ -15,6 +15,9 @@ coordinator's events in four epochs of one run. An epoch of 3 s made the progres
 So it gains at most 0.3 s for each failure here. On 800 machines the new epoch and the start take 0.8 s of 9, and on 32 the first second has 75% of the usual rate
 ([recovery-timeline.md](recovery-timeline.md)). It cannot reach R2 or R3 alone, and was put behind the cost of a checkpoint.
 
+A shorter interval cannot replace it. With a kill every 3 s and a checkpoint that loses 0.05 s, intervals of 1 s lose 0.65 s to checkpoints and repeated work, and the best interval, 0.55 s, loses 0.55.
+With the 0.22 s that [pacing could not lower](checkpoint-pacing.md), a cost of 2% needs 11 s between checkpoints, and a loss of 4 s needs 3.5 s.
+
 ## Design
 
 `main` cannot go back, but a survivor does not need it to. It has already issued everything between the checkpoint and the failure.
