@@ -88,3 +88,8 @@ The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on
 | known-3.2-look-ups-grow-checkpoints | 1 of 1 full run | Its 3,100 steps exceeded a timeout of 80 s beside the builds. A step takes as long as in 0.5.0. The case compares sizes, and now has 200 s |
 | `LaunchContextTest` under the thread sanitizer | 11 of 96 | A real race: a library called `getenv` on the storage thread while the program called `setenv` |
 | `store_test.test_a_defective_array_is_reported_only_when_it_is_loaded` with several workers | 0 of 22 under load; 2 of 2 with a delay of 0.2 s after a worker has posted a result | The program rewrote a file after it had got its reader's result, but before that operation had ended. That restarts it with synchronous launches, and its paths were random. They are now fixed, and 13 of 13 runs with the delay pass, 8 of them after a restart. The restart itself is needless, and remains |
+
+## scripts-rotated-log-repeats-lines
+
+It failed once under load, with one repeated line. By reading: the kill came between a write and its record, and the resume could not check that write, since the log had
+been renamed. The resume now finds the file by its inode in the same directory. `PrintRecord.FindsAnInterruptedWriteInARotatedLog` has that state without a race.

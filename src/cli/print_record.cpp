@@ -53,6 +53,17 @@ bool is_written(const PendingWrite& write) {
   return file && XXH3_64bits(bytes.data(), bytes.size()) == write.hash;
 }
 
+/// Returns the entry beside `write.path` that has its inode, as after a rotation of the log, or an empty path.
+Path find_renamed_file(const PendingWrite& write) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(Path(write.path).parent_path(), error), end; !error && entry != end;
+       entry.increment(error)) {
+    struct stat status {};
+    if (lstat(entry->path().c_str(), &status) == 0 && status.st_ino == write.inode) return entry->path();
+  }
+  return {};
+}
+
 /// Reads up to the next keyword.
 std::deque<std::uint64_t> read_hashes(std::istream& file) {
   std::deque<std::uint64_t> hashes(std::istream_iterator<std::uint64_t>(file), {});
@@ -116,10 +127,10 @@ PrintRecord read_print_record(const Path& path) {
   PendingWrite write;
   file >> write.inode >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
   if (!file || keyword != "write") return record;
-  // The user may have rotated the log.
   struct stat status {};
-  if (stat(write.path.c_str(), &status) != 0 || status.st_ino != write.inode) return record;
-  if (std::cmp_less(status.st_size, write.offset)) {
+  const bool is_renamed = stat(write.path.c_str(), &status) != 0 || status.st_ino != write.inode;
+  if (is_renamed) write.path = find_renamed_file(write);
+  if (!is_renamed && std::cmp_less(status.st_size, write.offset)) {
     record.line_count = 0;  // A power loss has cut the file. The lines before the last checkpoint were synced.
   } else if (is_written(write)) {
     // The lines of that write have no hashes, so a changed command prints them again.

@@ -35,8 +35,8 @@ PendingWrite describe_write(int descriptor, const std::string& path, std::string
 
 /// The result may overwrite a longer one.
 std::string format_print_record(const PrintRecord& record);
-/// A pending write counts as printed if its file has its bytes. If that file ends before the write, the count is 0.
-/// A missing file counts as an empty record.
+/// A pending write counts as printed if its file has its bytes, also under a new name in the same directory. If that
+/// file ends before the write, the count is 0. A missing file counts as an empty record.
 PrintRecord read_print_record(const Path& path);
 
 }  // namespace reprise::cli

@@ -83,6 +83,20 @@ TEST(PrintRecord, CountsAnInterruptedWriteOnlyIfTheFileHasItsLines) {
   EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 0);
 }
 
+TEST(PrintRecord, FindsAnInterruptedWriteInARotatedLog) {
+  const testing::TemporaryDirectory directory;
+  const std::string path = directory / "job.out";
+  testing::write_file(path, "first\n");
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  const cli::PrintRecord record{1, 0, {}, cli::describe_write(file.get(), path, "second\n", 2)};
+  testing::write_file(directory / "printed-lines", cli::format_print_record(record));
+  std::filesystem::rename(path, path + ".1");
+  testing::write_file(path, "");
+  EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 1);
+  write_all(file.get(), "second\n");
+  EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 2);
+}
+
 TEST(RunRecorder, IgnoresTheOutcomeOfADeposedCoordinator) {
   const testing::TemporaryDirectory directory;
   cli::RunRecorder recorder({}, {}, directory.get_path(), true);
