@@ -57,7 +57,7 @@ That needs another design, such as the record and replay of rank 0's calls, or l
 | A task's listing of a predicated output on separate disks stops, as it did under `local`. An import does neither stop nor restart | 4d61bda3, e15e7c0c | −80 |
 | Any write to a mapped file conflicts with tasks, and a child's mapping lasts until `munmap`. Writes no longer track their offsets | b9572340 | −76 |
 
-The layer now has 23,191 lines, which is more than before. Private data need accessors, and 16 more files need their includes and contracts. The estimate of 500 fewer lines
+These changes left 23,191 lines, which is more than before. Private data need accessors, and 16 more files need their includes and contracts. The estimate of 500 fewer lines
 for one history was wrong: the records shared their subject, but each answers another question, and those rules stay.
 
 Six of the 11 flags of a path became three enumerations: `Dependence`, `TaskAccess` and `Modification`. Two describe a launch, and moved to `OutputLaunches`. The other three are
