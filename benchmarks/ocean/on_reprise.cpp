@@ -131,9 +131,12 @@ class Simulation {
     work_grid_ = runtime_.create_grid(axes, reprise::Stencil::local);
     for (FieldId field = 0; field < model_.fields.size(); ++field) {
       const FieldDescription& description = model_.fields[field];
+      if (options_.writes_forcing != 0 && description.level_count != 1) {
+        fields_.emplace_back();
+        continue;
+      }
       fields_.push_back(runtime_.create_field<double>(description.name, get_partition(field)));
       if (description.kind != FieldKind::constant && description.kind != FieldKind::prognostic) continue;
-      if (options_.writes_forcing != 0 && description.level_count != 1) continue;
       const std::array accesses{create_access(field, AccessMode::overwrite, false)};
       runtime_.launch_dynamic(
           define_task("initialize_" + description.name, run_initialization_task, {options_, nullptr, field}),
