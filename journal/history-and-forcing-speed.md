@@ -96,7 +96,28 @@ Quiet, one run of 300 steps or 40 s on 2 nodes of 8 workers: MPI takes 473 ms fo
 the three it took 142 ms, so their cost is below the noise. Loaded, on 2 nodes of 2 workers, a step took 89 ms, 92 with forcing and a record every 5 steps, and 99 with a
 checkpoint every 3 s. The five minutes of the target were not run.
 
-### Questions for 8 machines of 8 cores
+## Questions for 8 machines of 8 cores
 
 1. What do checkpoints, forcing and the history each cost `ocean` when they cross a network?
 2. Does the spreading of a record pay there, where a gather is slower than compression?
+
+The machines had a round trip of 3 ms and their own disks, so each record went to rank 0 with three copies. The runs were slower than planned, and the time limit ended the
+series after two rounds of three. All checksums agree, and the three histories of `coastal` have equal bytes.
+
+| `coastal`'s small job, 1,800 steps: steps/s, in the order of the runs | Without files | History | Wind |
+| --- | --- | --- | --- |
+| Now | 122, 143 | 100, 137 | 94, 109 |
+| Before this work, which also lacks other changes | 147, 123 | 92 | |
+| p99 of a step in ms, now | 31, 26 | 63, 41 | 42, 44 |
+| p99, before | 26, 28 | 164 | |
+
+The history leaves 0.82 and 0.96 of the rate, against 0.62 in one run before, and its tail is a third as long. **The wind leaves only 0.77 and 0.76, which is unexplained.** It adds no
+frame: 4 local nodes over TCP sent 10,670 instead of 10,338. Its runs had 5 and 6 migrations instead of 2 and 0, and the runs without files differ by 20% among themselves. Repeat it with `--placement static`
+and a profile. With the wind a step has 1.7 times as many tasks, two of every three new ones of a few microseconds.
+
+| `ocean`, 1,024 x 2,048 columns, 150 steps, one run each | ms for a step |
+| --- | --- |
+| Only the checkpoint before the first step | 197 |
+| With a record of 537 MB every 50 steps | 189 |
+| With forcing | Not measured. The command that writes it had left no store, probably because its 3-D fields took it past a limit of 40 s. It no longer creates those |
+| With checkpoints | Not measured: the time limit ended the run after about 80 s |
