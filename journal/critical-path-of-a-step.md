@@ -79,3 +79,17 @@ shows, and because the model predicts more for more machines. Compare them on se
 
 **H3 is missed.** On 8 noisy machines of 8 cores, two alternating pairs gave 142 and 77 steps/s against the release's 112 and 62, which is 1.26 times. The tasks would have allowed 375.
 Apart from one gap at the start of the timeline, the critical path was 39% frames in flight, 29% tasks, 10% copies, 7% scheduling and 7% held frames, which were 29% in the release.
+
+## The round of halos on one machine
+
+[The rise from 1.8 to 2.2 µs](figures-of-0.6.0.md) was not reproduced, so no cause was found. fd8b5b89 alternated with 0.5.0 on a quiet machine of 32 cores. By mistake its 16 nodes had two workers
+each instead of one, so these figures do not replace the earlier ones. Microseconds for a round, with equal checksums:
+
+| | 0.5.0 | New |
+| --- | --- | --- |
+| Halos | 4.73, 4.61, 5.37, 4.00 | 2.49, 4.68, 4.56, 4.44 |
+| Halos over TCP | 35.7, 35.9, 36.4, 39.1 | 35.0, 37.2, 37.1, 31.1 |
+| A blocking all-reduce | 6.61, 7.00, 6.20, 5.40 | 7.21, 8.68, 7.81, 5.86 |
+
+The all-reduce was slower in each pair, by 9 to 26%, which is unexplained. On 2 nodes of one worker, on a loaded machine, it took 1.44 and 1.24 before and 1.38 and 1.21 now, and the reducer's
+share of the samples outside spinning rose from 9 to 11%.
