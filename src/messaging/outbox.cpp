@@ -95,8 +95,8 @@ void Outbox::offer_relay(std::uint32_t peer, std::uint32_t relay) {
 }
 
 void Outbox::send_due_frames() {
-  if (const bool is_burst = due_channels_.size() > max_direct_frame_count; is_burst || offered_relay_count_ != 0)
-    relay_frames(is_burst);
+  const bool is_burst = due_channels_.size() > max_direct_frame_count;
+  if ((is_burst || offered_relay_count_ != 0) && are_relays_enabled_) relay_frames(is_burst);
   for (Channel* channel : due_channels_) send_frame(*channel);
   due_channels_.clear();
   send_large_payloads();

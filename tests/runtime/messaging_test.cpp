@@ -179,9 +179,10 @@ class PeerRecorder final : public Transport {
 constexpr std::uint32_t wide_node_count = 100;
 
 /// Returns the number of peers of node 0, on which `task_count` tasks read and write the tiles of all nodes.
-std::size_t count_peers_of_wide_tasks(std::size_t task_count) {
+std::size_t count_peers_of_wide_tasks(std::size_t task_count, bool are_launches_synchronous = false) {
   std::set<std::uint32_t> peers;
   ClusterConfig config = create_static_config(wide_node_count);
+  config.options.are_launches_synchronous = are_launches_synchronous;
   config.options.stall_report_interval = std::chrono::minutes(10);  // A probe would connect to the awaited nodes.
   config.configure_node = [&peers](NodeContext& context) {
     if (context.options.node_index == 0) context.transport = std::make_shared<PeerRecorder>(context.transport, peers);
@@ -203,6 +204,10 @@ TEST(Frames, OfARareTaskOnAllTilesNeedFewConnections) {
 
 TEST(Frames, OfAFrequentTaskOnAllTilesGetConnectionsOfTheirOwn) {
   EXPECT_EQ(count_peers_of_wide_tasks(max_relayed_frames_before_connecting + 4), wide_node_count - 1);
+}
+
+TEST(Frames, OfSynchronousLaunchesDependOnNoRelay) {
+  EXPECT_EQ(count_peers_of_wide_tasks(2, true), wide_node_count - 1);
 }
 
 /// Expects a tree rooted at node 0, and returns its depth.
