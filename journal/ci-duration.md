@@ -68,9 +68,10 @@ With 2,939 tests a run took 1,155 s and 22 GiB, for 31,600 s of CPU. We profiled
 | Before | 4,918, 9,789 | 2,936, 2,135 | 2,130, 4,583 | 2,318 | 2,796 | 31,600 |
 | After | 3,686, 7,927 | 2,316, 1,667 | 1,613, 3,052 | 1,557 | 2,135 | 24,100 |
 
-The later run shared its machine with a load of 100 to 180, where contention also ends some spinning, so its 1,396 s say little. For an idle machine we estimate 830 s:
+The later run shared its machine with a load of 100 to 180, where contention also ends some spinning, so its 1,396 s say little. A second, beside less other work, took 930 s for 24,300 s of CPU.
+For an idle machine we estimate 830 s:
 125 for the release build, 490 for its tests, which are limited by the cores that they reserve and leave enough for all other builds, and 190 for the sanitizers' tests.
-Five programs whose tests use 0.3 to 0.7 cores now reserve one instead of two.
+Five programs whose tests use 0.3 to 0.7 cores now reserve one instead of two, which neither run included.
 
 Starting a run of 2 nodes costs 0.2 s, with no part above a tenth. Hashing, etcd and the harness's imports (0.07 s) were wrong guesses, and so was the linker (2% of the release build).
 `nlohmann/json.hpp` instantiates its parser for `operator""_json` in every file that includes it, which is 7% of Clang's parsing, and version 3.11.2 has no switch for that.
