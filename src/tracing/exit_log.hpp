@@ -4,12 +4,13 @@
 #include <utility>
 #include <vector>
 
+#include "reprise/error.hpp"
 #include "tracing/fragment.hpp"
 
 namespace reprise {
 
-/// Applies the exits of replayed recordings to the copies, and in a loop skips both that and the preconditions, which
-/// take time for each tile.
+/// Applies the exits of replayed recordings to the copies, and in a loop defers them and reuses the checks of the
+/// preconditions. Both take time for each tile.
 ///
 /// An exit assigns fixed values to a fixed set of copies. So a cycle of recordings that has run twice in a row has left
 /// the copies as it found them the second time, and it can run again.
@@ -19,6 +20,10 @@ class ExitLog {
   Recording* continue_cycle(const Fragment& fragment) {
     if (matched_count_ < period_ || get_entry(count_ - period_).fragment != &fragment) return nullptr;
     Recording& recording = *get_entry(count_ - period_).recording;
+    if constexpr (verifies_preconditions) {
+      update_copies();
+      if (!recording.coherence.is_satisfied()) throw Error("the precondition of a recording in a cycle does not hold");
+    }
     append_entry(fragment, recording);
     ++deferred_count_;
     return &recording;
@@ -48,6 +53,11 @@ class ExitLog {
   }
 
  private:
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  static constexpr bool verifies_preconditions = true;
+#else
+  static constexpr bool verifies_preconditions = false;
+#endif
   static constexpr std::uint64_t capacity = 1024;
   static constexpr std::uint64_t no_period = ~std::uint64_t{0};
 
