@@ -46,7 +46,7 @@ for `poisson 1024` far more, because MPI took 612 to 1,380 µs.
 | | The same on 4 nodes | 1.72 (1.19-2.68) | 1.48 (0.67-1.75) | |
 | Idle workers move messages | `poisson 1024`, 4 nodes, not compiled | 1.88 (1.27-2.85) | 1.72 (1.19-2.68); better in each pair | Yes |
 | | `poisson 256`, 4 nodes | 1.45 (1.24-1.49) | 1.35 (1.22-1.39) | |
-| | `coastal --refine 4 --tiles 328`, 4 nodes, steps/s over 120 steps | 74.4 (72.0-93.5) | 72.3 (65.4-83.0) | To be measured in longer runs |
+| | `coastal --refine 4 --tiles 328`, 4 nodes, steps/s over 120 steps | 74.4 (72.0-93.5) | 72.3 (65.4-83.0) | See below |
 | `ExitLog` | Cycles to release a fragment of `poisson 181`, 16 tiles | 2,390 (2,290-2,430) | 1,390 (1,260-1,450) | Yes |
 | | The same with 128 tiles | 9,040 (7,230-9,120) | 1,240 (1,190-1,590) | |
 | A thread that shares its CPU moves into its node's part of the mask | `poisson 64`, 16 and 4 nodes | 1.55, 2.04 | 1.52, 2.05 | Yes, for the next row |
@@ -59,20 +59,31 @@ for `poisson 1024` far more, because MPI took 612 to 1,380 µs.
 
 The cycles of a release are those of `Engine::release_operations` without the tasks that it runs, as the mean of the fastest 95%.
 
-The dynamic scheduler's 3.17 on 4 nodes is above the 2.28 of the first table. The machines were different instances, and the two builds were
-not alternated. But 16 nodes took the same time in both series, and `advection 128` also rose, from 1.71 to 2.14. The suspect is the idle workers' service, which
-began at 1.5 µs an operation in these runs. It now begins at 10 µs, so it no longer applies to `poisson 256`. That change is not measured.
+In that series, idle workers moved messages from 1.5 µs an operation on. That slowed short tasks, so **the first three rows overstate the gain of
+compiling.** They now do it from 10 µs on. A second series, on 4 nodes and without the removed changes:
+
+| | Dynamic, from 1.5 µs | Dynamic | Selected, from 1.5 µs | Selected | Always compiled |
+| --- | --- | --- | --- | --- | --- |
+| `poisson 64` | 3.40 (3.22-3.40) | 2.61 (2.35-2.67) | 2.00 (1.99-2.01) | 1.90 (1.89-1.98) | |
+| `poisson 256` | | | 1.40 (1.35-1.42) | 1.41 (1.39-1.67) | |
+| `advection 128` | | 1.68 (1.62-1.94) | 1.84 (1.56-2.07) | 1.74 (1.51-1.79) | |
+| `poisson 1024` | | | | 1.76 (1.60-1.83) | 1.20 (1.14-1.23) |
+| The same on one node | | | | 1.52 (1.03-1.66) | 1.50 (1.19-1.70) |
+
+So compiling gains nothing for `advection 128` on 4 nodes. Over 250 steps, `coastal` ran at 76.2 steps/s (74.9-84.1) with the idle workers' service, and at 79.2
+(77.4-83.9) without it. Its effect on separate machines was not measured by itself.
 
 ## Results
 
-The manual has the ranges. Its figures for `poisson 64` on 16 cores are the runs without the removed changes, as far as the switches allowed; the others had both.
+The manual has the ranges. Figures are from the second series where that has them. Of the others, those of `poisson 64` on 16 cores are the runs without
+the removed change that affects them.
 
 | | 16 nodes | 4 nodes | One node | Target | |
 | --- | --- | --- | --- | --- | --- |
-| C1 | 1.52 | 2.00 | 0.97 | 1.1, 1.1, 0.8 | Missed |
-| C2, 256 | 1.20 | 1.35 | 1.04 | 1.0 | Missed |
-| C2, 1024 | 0.87 | 1.48 | 1.35 | 1.0 | Met on 16 nodes, within a wide range |
-| C3, 128 | 1.23 | 1.84 | 1.11 | 1.1 | Missed |
+| C1 | 1.52 | 1.90 | 0.97 | 1.1, 1.1, 0.8 | Missed |
+| C2, 256 | 1.20 | 1.41 | 1.04 | 1.0 | Missed |
+| C2, 1024 | 0.87 | 1.76 | 1.52 | 1.0 | Met on 16 nodes, within a wide range |
+| C3, 128 | 1.23 | 1.74 | 1.11 | 1.1 | Missed |
 | C3, 4096 | 0.99 | 1.00 | 1.04 | 1.0 | Met on 16 and 4 nodes, within the noise |
 | C4 | | | 0.9; 3.8 without the `ExitLog` | 1.5 | Met |
 | C5, small: rate over 120 steps of `benchmarks/ocean` with `declarations=0` | 0.56 (0.52-0.73) | 0.65 (0.51-0.94) | 0.85 (0.83-1.26) | 1.6 | Missed |
@@ -93,8 +104,11 @@ Callgrind counts about 2% more instructions for it.
   `poisson 64` has about 23 dependent transfers of cache lines, against 6 on one node. The issuing thread also has a full lane. On the busy machine it spent a
   quarter of its samples polling in `unblock_transfers`, and an eighth in the kernel of `advection 78`. The next step is a ring between
   each pair of workers that exchange data, or no lane for that thread on a large node.
-- **`poisson 1024`.** The first 0.1 s of these runs is not compiled, and tasks that are stolen then may be the first to touch their pages. Neither was
-  measured apart. Stealing itself is unchanged, and takes 1.5 times the compiled time.
+- **The selector loses the gain of `poisson 1024` on 4 nodes:** 1.76 against 1.20. On 2 nodes of 3 workers it stays compiled, but the first compiled
+  interval is a third slower than the later ones, probably because the other nodes change later. The 5 ms that a trial may lose do not grow with the interval,
+  which is 25 ms here. The other suspect is `has_contention()`, which forcing bypassed.
+- **`poisson 1024` on one node** varies from 1.0 to 1.7 even if it is always compiled. Tasks that are stolen before that may be the first to touch their pages. That was not tested.
+- **A blocking all-reduce on 16 nodes of 2 workers** took 5.9 to 8.7 µs, against 5.4 to 7.0 for 0.5.0, while the service still began at 1.5 µs. It was not measured again.
 - **The small `ocean`** is below the manual's 0.92 on 16 nodes, which came from 2,800 steps with all declarations. It needs a long run beside the release, and a
   profile. Its 9 MB for each core leave little memory traffic for a better order to save.
 - **The issuing thread folds each reduction again** when it retires a fragment in a run of one node. That is not part of the release.
