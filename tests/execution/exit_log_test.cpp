@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t copy_count = 3, state_count = 1U << copy_count, fragment_count = 5;
 
-/// Fragments with one recording for each state of the copies. A state has one bit for each valid copy.
+/// Fragments with one recording for each state of the copies that they read. A state has one bit for each valid copy.
 class CopyModel {
  public:
   explicit CopyModel(std::mt19937_64& random) {
@@ -20,6 +20,7 @@ class CopyModel {
       copies_[index].slice = &slices_[index];
     }
     for (std::size_t fragment = 0; fragment < fragment_count; ++fragment) {
+      read_bits_[fragment] = random() % state_count;
       written_bits_[fragment] = random() % state_count;
       validated_bits_[fragment] = random() % state_count;
       for (std::size_t state = 0; state < state_count; ++state) define_recording(fragment, state);
@@ -28,7 +29,7 @@ class CopyModel {
 
   /// Returns whether the log has deferred the exit.
   bool replay_fragment(std::size_t fragment) {
-    Recording& expected = recordings_[fragment][state_];
+    Recording& expected = recordings_[fragment][state_ & read_bits_[fragment]];
     Recording* recording = log_.continue_cycle(fragments_[fragment]);
     if (recording == nullptr) {
       check_copies();
@@ -57,7 +58,8 @@ class CopyModel {
   void define_recording(std::size_t fragment, std::size_t state) {
     Coherence& coherence = recordings_[fragment][state].coherence;
     for (std::size_t index = 0; index < copy_count; ++index) {
-      coherence.preconditions.push_back({&copies_[index], has_bit(state, index)});
+      if (has_bit(read_bits_[fragment], index))
+        coherence.preconditions.push_back({&copies_[index], has_bit(state, index)});
       if (has_bit(written_bits_[fragment], index)) coherence.invalidations.push_back({&tiles_[index], nullptr, 0});
       if (has_bit(validated_bits_[fragment], index)) coherence.valid_copies.push_back(&copies_[index]);
     }
@@ -68,7 +70,7 @@ class CopyModel {
   std::array<Copy, copy_count> copies_{};
   std::array<Fragment, fragment_count> fragments_{};
   std::array<std::array<Recording, state_count>, fragment_count> recordings_{};
-  std::array<std::size_t, fragment_count> written_bits_{}, validated_bits_{};
+  std::array<std::size_t, fragment_count> read_bits_{}, written_bits_{}, validated_bits_{};
   std::size_t state_ = 0;
   ExitLog log_;
 };
