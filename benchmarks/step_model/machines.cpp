@@ -15,10 +15,7 @@ constexpr double interval_seconds = 0.1;
 /// Typical slownesses ignore stalls beyond this factor.
 constexpr double max_counted_slowness = 4;
 /// A trace with a higher typical slowness is that of a machine that stalls. Clusters have had one at most.
-constexpr double stalling_slowness = 3.5;
-/// Slowness beyond this, or beyond a machine's lower quartile, is due to steal time. The exponent fits logs of both.
-constexpr double max_base_slowness = 1.3;
-constexpr double steal_exponent = 0.8;
+constexpr double stalling_slowness = 2.2;
 
 /// A fourth-power mean, so that bursts count more than in the mean.
 double compute_typical_slowness(const std::vector<double>& speeds) {
@@ -55,9 +52,6 @@ Machines::Machines(const std::string& path, std::uint32_t machine_count, std::ui
     const auto trace = traces.begin() + static_cast<std::ptrdiff_t>(random() % traces.size());
     auto& speeds = speeds_.emplace_back(*trace);
     std::ranges::rotate(speeds, speeds.begin() + static_cast<std::ptrdiff_t>(random() % speeds.size()));
-    std::vector<double> sorted = speeds;
-    std::ranges::sort(sorted);
-    base_slownesses_.push_back(std::min(1 / sorted[sorted.size() * 3 / 4], max_base_slowness));
     if (traces.size() > 1 && compute_typical_slowness(speeds) > stalling_slowness) traces.erase(trace);
   }
 }
@@ -65,10 +59,6 @@ Machines::Machines(const std::string& path, std::uint32_t machine_count, std::ui
 double Machines::get_slowness(std::uint32_t machine, double time) const {
   const auto& speeds = speeds_[machine];
   return 1 / speeds[static_cast<std::size_t>(std::max(time, 0.0) / interval_seconds) % speeds.size()];
-}
-
-double Machines::get_stolen_share(std::uint32_t machine, double time) const {
-  return std::max(0.0, 1 - std::pow(base_slownesses_[machine] / get_slowness(machine, time), steal_exponent));
 }
 
 double Machines::get_finish_time(std::uint32_t machine, double time, double work_seconds) const {
@@ -87,15 +77,11 @@ void Machines::keep_fastest(std::uint32_t machine_count) {
   std::ranges::transform(speeds_, slownesses.begin(), compute_typical_slowness);
   while (speeds_.size() > machine_count) {
     const auto slowest = std::ranges::max_element(slownesses);
-    base_slownesses_.erase(base_slownesses_.begin() + (slowest - slownesses.begin()));
     speeds_.erase(speeds_.begin() + (slowest - slownesses.begin()));
     slownesses.erase(slowest);
   }
 }
 
-void Machines::remove_variation() {
-  std::ranges::fill(speeds_, std::vector<double>{1});
-  std::ranges::fill(base_slownesses_, 1);
-}
+void Machines::remove_variation() { std::ranges::fill(speeds_, std::vector<double>{1}); }
 
 }  // namespace step_model

@@ -15,8 +15,6 @@ class Machines {
 
   [[nodiscard]] std::uint32_t get_count() const { return static_cast<std::uint32_t>(speeds_.size()); }
   [[nodiscard]] double get_slowness(std::uint32_t machine, double time) const;
-  /// The share of its runnable time that the hypervisor withholds from `machine`.
-  [[nodiscard]] double get_stolen_share(std::uint32_t machine, double time) const;
   /// When `machine` completes work that starts at `time` and takes a typical machine `work_seconds`.
   [[nodiscard]] double get_finish_time(std::uint32_t machine, double time, double work_seconds) const;
 
@@ -27,7 +25,6 @@ class Machines {
 
  private:
   std::vector<std::vector<double>> speeds_;
-  std::vector<double> base_slownesses_;  ///< Without steal time.
 };
 
 }  // namespace step_model

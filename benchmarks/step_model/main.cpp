@@ -70,10 +70,6 @@ int run_command(int argc, char** argv) {
   command.option_defaults()->always_capture_default();
   command.add_option("--machines", machine_count)->check(CLI::Range(8, 10000));
   command.add_option("--tiles", defaults.tile_count)->check(CLI::Range(64, 100000));
-  command.add_option("--graph", defaults.graph_path, "A line for each tile: its relative work, and its neighbours")
-      ->excludes("--tiles");
-  command.add_option("--migration-tile-seconds", defaults.migration_tile_seconds, "CPU time to send or receive a tile")
-      ->check(CLI::NonNegativeNumber);
   command.add_option("--steps", defaults.step_count)->check(CLI::PositiveNumber);
   command.add_option("--seeds", seed_count)->check(CLI::PositiveNumber);
   command.add_option("--peer-seconds", defaults.peer_seconds, "CPU time for one frame in each direction")
@@ -81,13 +77,11 @@ int run_command(int argc, char** argv) {
   command.add_option("--fixed-seconds", defaults.fixed_seconds, "Other CPU time outside tasks in a step")
       ->check(CLI::PositiveNumber);
   command.add_option("--latency-seconds", defaults.latency_seconds, "One way")->check(CLI::NonNegativeNumber);
-  command.add_option("--latency-exponent", defaults.latency_exponent, "Of the slowness of the two machines")
-      ->check(CLI::NonNegativeNumber);
   command.add_option("--designs", design_pattern, "A regular expression for the designs to simulate");
   command.add_option("speeds", speeds_path, "The file of speed traces")->required();
   CLI11_PARSE(command, argc, argv);
 
-  fmt::print("| Design | Steps/s | Range | Tiles moved | Migrations |\n| --- | --- | --- | --- | --- |\n");
+  fmt::print("| Design | Steps/s | Range | Tiles moved |\n| --- | --- | --- | --- |\n");
   for (const Design& design : list_designs()) {
     if (!std::regex_search(design.name, std::regex(design_pattern))) continue;
     std::vector<double> rates;
@@ -99,11 +93,10 @@ int run_command(int argc, char** argv) {
       const Result result = simulate_run(machines, parameters);
       rates.push_back(result.steps_per_second);
       mean.steps_per_second += result.steps_per_second / seed_count;
-      mean.migration_count += result.migration_count / seed_count;
       mean.moved_tile_count += result.moved_tile_count / seed_count;
     }
-    fmt::print("| {} | {:.1f} | {:.1f} to {:.1f} | {:.0f} | {:.0f} |\n", design.name, mean.steps_per_second,
-               std::ranges::min(rates), std::ranges::max(rates), mean.moved_tile_count, mean.migration_count);
+    fmt::print("| {} | {:.1f} | {:.1f} to {:.1f} | {:.0f} |\n", design.name, mean.steps_per_second,
+               std::ranges::min(rates), std::ranges::max(rates), mean.moved_tile_count);
   }
   return 0;
 }

@@ -3,12 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <fstream>
-#include <iterator>
 #include <numeric>
-#include <random>
-#include <sstream>
-#include <stdexcept>
 
 #include "balancing/balancer.hpp"
 
@@ -19,11 +14,6 @@ constexpr double dry_tile_share = 0.18;
 constexpr double dry_work_share = 0.05;
 constexpr std::uint32_t tasks_per_step = 4;
 constexpr double tile_bytes = 1.8e6;
-constexpr double job_seconds_per_tile = 0.5e-3;
-constexpr double max_delay_slowness = 6;
-constexpr double tick_seconds = 0.01;
-constexpr double idle_running_share = 0.07;
-constexpr double idle_steal_factor = 2;
 constexpr int tree_hop_count = 6;
 
 struct Tile {
@@ -55,27 +45,6 @@ std::vector<Tile> create_tiles(const Parameters& parameters) {
   return tiles;
 }
 
-std::vector<Tile> read_tiles(const Parameters& parameters) {
-  std::vector<Tile> tiles;
-  std::uint32_t max_neighbor = 0;
-  std::ifstream file(parameters.graph_path);
-  for (std::string line; std::getline(file, line);) {
-    std::istringstream words(line);
-    double work = 0;
-    words >> work;
-    const Tile& tile =
-        tiles.emplace_back(Tile{work * parameters.wet_tile_seconds, {std::istream_iterator<std::uint32_t>(words), {}}});
-    if (work <= 0 || !words.eof()) {
-      throw std::runtime_error(parameters.graph_path + ": line " + std::to_string(tiles.size()) +
-                               " must have a positive number and tile indices");
-    }
-    for (const std::uint32_t neighbor : tile.neighbors) max_neighbor = std::max(max_neighbor, neighbor);
-  }
-  if (max_neighbor >= tiles.size())
-    throw std::runtime_error(parameters.graph_path + " has no line for tile " + std::to_string(max_neighbor));
-  return tiles;
-}
-
 class Simulation {
  public:
   Simulation(const Machines& machines, const Parameters& parameters) : machines_(machines), parameters_(parameters) {
@@ -93,7 +62,7 @@ class Simulation {
       if (parameters_.lending) lend_tiles(*parameters_.lending);
       run_step();
     }
-    return {parameters_.step_count / get_last_time(), moved_tile_count_, static_cast<double>(tile_map_.get_version())};
+    return {parameters_.step_count / get_last_time(), moved_tile_count_};
   }
 
  private:
@@ -111,12 +80,6 @@ class Simulation {
     const double finish_time = machines_.get_finish_time(node, time, work_seconds);
     if (!parameters_.has_duplicates) return finish_time;
     return std::min(finish_time, machines_.get_finish_time(node + nodes_.size(), time, work_seconds));
-  }
-
-  /// The part of a frame's latency that is due to the machine at one of its ends.
-  [[nodiscard]] double get_delay(std::uint32_t node, double time) const {
-    const double slowness = std::min(machines_.get_slowness(node, time), max_delay_slowness);
-    return parameters_.latency_seconds / 2 * std::pow(slowness, parameters_.latency_exponent);
   }
 
   void update_node(std::uint32_t index) {
@@ -161,13 +124,11 @@ class Simulation {
     for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
       Node& node = nodes_[index];
       if (send_times_.size() == parameters_.halo_lag) {
-        double arrival_time = 0;
-        for (const std::uint32_t peer : node.peers) arrival_time = std::max(arrival_time, send_times_.front()[peer]);
-        node.time = std::max(node.time, arrival_time + get_delay(index, arrival_time));
+        for (const std::uint32_t peer : node.peers)
+          node.time = std::max(node.time, send_times_.front()[peer] + parameters_.latency_seconds);
       }
       const double start_time = node.time;
       send_times[index] = get_finish_time(index, start_time, parameters_.send_share * node.step_seconds);
-      send_times[index] += get_delay(index, send_times[index]);
       node.time = get_finish_time(index, start_time, node.step_seconds);
       node.slowness_sum += (node.time - start_time) / node.step_seconds;
     }
@@ -181,21 +142,6 @@ class Simulation {
     for (Node& node : nodes_) node.time = std::max(node.time, result_time);
   }
 
-  /// The kernel counts in ticks. A machine that mostly sleeps loses a larger share, since each wake-up is delayed.
-  void measure_steal_time(reprise::NodeTotals& totals) {
-    const Node& node = nodes_[totals.node];
-    const double share = machines_.get_stolen_share(totals.node, window_time_ - totals.elapsed_seconds / 2);
-    const double running_seconds =
-        std::max(idle_running_share * totals.elapsed_seconds, node.slowness_sum * node.step_seconds * (1 - share));
-    const double odds = (node.tiles.empty() ? idle_steal_factor : 1) * share / (1 - share);
-    const auto round_to_ticks = [this](double seconds) {
-      return static_cast<float>(tick_seconds *
-                                std::floor(seconds / tick_seconds + std::uniform_real_distribution()(random_)));
-    };
-    totals.stolen_seconds = round_to_ticks(std::min<double>(odds * running_seconds, totals.elapsed_seconds));
-    totals.running_seconds = round_to_ticks(running_seconds);
-  }
-
   reprise::LoadWindow take_window(double elapsed_seconds) {
     const std::uint32_t step_count = step_ - std::exchange(window_step_, step_);
     const auto count = static_cast<float>(step_count * tasks_per_step);
@@ -205,10 +151,8 @@ class Simulation {
       const auto scale = [&](double seconds) { return static_cast<float>(node.slowness_sum * seconds); };
       // A node measures its sends only.
       const float message_seconds = scale(parameters_.peer_seconds * static_cast<double>(node.peers.size()) / 2);
-      window.nodes.push_back(
-          {{index, 1, static_cast<float>(elapsed_seconds), message_seconds + scale(parameters_.fixed_seconds),
-            message_seconds, 0, 0, node.peers.empty() ? 0U : 1U}});
-      measure_steal_time(window.nodes.back());
+      window.nodes.push_back({{index, 1, static_cast<float>(elapsed_seconds),
+                               message_seconds + scale(parameters_.fixed_seconds), message_seconds, 0}});
     }
     for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
       reprise::NodeLoad& load = window.nodes[homes_[tile]];
@@ -228,7 +172,6 @@ class Simulation {
     if (!moves_.empty() && step_ >= migration_step_) apply_migration();
     const double time = nodes_[0].time;
     if (!moves_.empty() || step_ == window_step_ || time < window_time_ + parameters_.window_seconds) return;
-    if (job_ && time >= job_end_time_) std::exchange(job_, nullptr)();
     moves_ = balancer_.add_window(take_window(time - std::exchange(window_time_, time)), tile_map_,
                                   tile_bytes * static_cast<double>(tiles_.size()));
     migration_step_ = step_ + parameters_.migration_lag;
@@ -292,7 +235,7 @@ class Simulation {
 
   const Machines& machines_;
   const Parameters& parameters_;
-  const std::vector<Tile> tiles_ = parameters_.graph_path.empty() ? create_tiles(parameters_) : read_tiles(parameters_);
+  const std::vector<Tile> tiles_ = create_tiles(parameters_);
   std::vector<Node> nodes_ = std::vector<Node>(machines_.get_count() / (parameters_.has_duplicates ? 2 : 1));
   reprise::TileMap tile_map_{static_cast<std::uint32_t>(nodes_.size())};
   std::vector<std::uint32_t> homes_ = tile_map_.get_homes(tiles_.size());
@@ -302,15 +245,8 @@ class Simulation {
   double mean_step_seconds_ = 0;
   double moved_tile_count_ = 0;
   std::uint32_t step_ = 0;
-  std::mt19937 random_{1};
 
-  std::function<void()> job_;  ///< The balancer's background job, until `job_end_time_`.
-  double job_end_time_ = 0;
-  reprise::Balancer balancer_{reprise::BalancingMethod::combined, [this](std::function<void()> job) {
-                                job_ = std::move(job);
-                                job_end_time_ =
-                                    nodes_[0].time + job_seconds_per_tile * static_cast<double>(tiles_.size());
-                              }};
+  reprise::Balancer balancer_;
   double window_time_ = 0;
   std::uint32_t window_step_ = 0;
   std::vector<reprise::TileMove> moves_;

@@ -16,23 +16,20 @@ struct Lending {
 /// The defaults describe `coastal` with 5.1 tiles of 8,192 triangles on each machine. Times are a typical machine's.
 struct Parameters {
   std::uint32_t tile_count = 4096;
-  /// Replaces the grid of `tile_count` tiles. Line i has the work of tile i over a wet tile's, and its neighbours.
-  std::string graph_path;
   std::uint32_t step_count = 6000;
   double wet_tile_seconds = 0.54e-3;
   double peer_seconds = 0.3e-3;  ///< One frame in each direction.
   double fixed_seconds = 0.4e-3;
   double latency_seconds = 1.5e-3;
-  double latency_exponent = 1.5;  ///< Each end delays a frame by this power of its slowness.
-  double send_share = 0.75;       ///< The share of a node's step that precedes its sends.
+  double send_share = 0.75;  ///< The share of a node's step that precedes its sends.
   /// The halos of step n are needed in step n + halo_lag. `coastal` has 1.
   std::uint32_t halo_lag = 1;
   std::uint32_t reduction_interval = 20;  ///< Each reduction's result is needed when the next one starts.
 
   bool has_balancer = true;
   double window_seconds = 0.15;
-  std::uint32_t migration_lag = 35;  ///< Steps from a plan to its migration.
-  double migration_tile_seconds = 5e-3;
+  std::uint32_t migration_lag = 14;  ///< Steps from a plan to its migration.
+  double migration_tile_seconds = 10e-3;
   double analysis_seconds = 3e-3;  ///< For each node that discards its recordings.
 
   std::optional<Lending> lending;
@@ -42,7 +39,6 @@ struct Parameters {
 struct Result {
   double steps_per_second = 0;
   double moved_tile_count = 0;
-  double migration_count = 0;
 };
 
 /// A max-plus model of a stencil on a hexagonal grid of tiles. It feeds the runtime's own balancer.

@@ -25,22 +25,18 @@ constexpr double task_uncertainty_seconds = 1e-6;
 /// The program's set-up lasts until the mean task durations of two consecutive windows are within this ratio.
 constexpr double max_steady_duration_ratio = 1.4;
 constexpr int max_set_up_window_count = 8;
-constexpr std::uint64_t restored_map_window_count = 32;
 /// Beside a plan that gains and moves these shares, a new partition costs little more.
 constexpr double large_plan_gain = 0.15;
 constexpr double large_plan_tile_share = 0.04;
 constexpr double utilization_weight = 0.1;
-/// Node 0 has idle time for annealing from this `wait_share` on.
-constexpr double min_annealing_wait_share = 0.2;
 /// A window keeps the tiles of this many tile counts. Each point count of launches without accesses is a tile count.
 constexpr std::size_t max_tile_count_kinds = 16;
 
 /// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
 double get_wait_share(double utilization) { return 1 - std::pow(std::min(utilization / 0.85, 1.0), 2); }
 
-/// A power mean over the nodes. A separate machine counts as if it were not slow, since it then delays the others'
-/// messages.
-double measure_utilization(const LoadWindow& window, const LoadModel& model) {
+/// A power mean over the nodes.
+double measure_utilization(const LoadWindow& window) {
   std::vector<double> utilizations;
   for (const NodeLoad& node : window.nodes) {
     double busy_seconds = node.overhead_seconds;
@@ -48,8 +44,7 @@ double measure_utilization(const LoadWindow& window, const LoadModel& model) {
     // After a migration, a node may still be running more tasks than the window gives it.
     const double busy_share = std::max<double>(busy_seconds / window.elapsed_seconds,
                                                node.busy_seconds / std::max(node.elapsed_seconds, 1e-9F));
-    const double slowness = model.is_remote() ? std::max(1.0, model.get_latest_slowness(node.node)) : 1;
-    utilizations.push_back(std::clamp(busy_share / node.worker_count, 0.0, 1.0) / slowness);
+    utilizations.push_back(std::clamp(busy_share / node.worker_count, 0.0, 1.0));
   }
   return compute_power_mean(utilizations, 8);
 }
@@ -81,9 +76,6 @@ void merge_load(NodeLoad& total, const NodeLoad& part) {
   total.elapsed_seconds += part.elapsed_seconds;
   total.overhead_seconds += part.overhead_seconds;
   total.message_seconds += part.message_seconds;
-  total.has_remote_peer = part.has_remote_peer;
-  total.stolen_seconds += part.stolen_seconds;
-  total.running_seconds += part.running_seconds;
   merge_entries(
       total.tiles, part.tiles, [](const TileLoad& load) { return std::pair(load.tile, load.phase); },
       [](TileLoad& sum, const TileLoad& load) {
@@ -212,14 +204,13 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   modelled_tile_counts_.insert(merged_tile_counts_.begin(), merged_tile_counts_.end());
   if (modelled_tile_counts_.size() > 2 * max_tile_count_kinds) {
     model_ = {};
-    annealing_planner_.discard_results();
     modelled_tile_counts_ = merged_tile_counts_;
     window_count_ = 2;
     next_partition_window_ = 0;
   }
   model_.add_window(merged);
   // Waits that uneven phases explain do not count.
-  const double utilization = std::max(measure_utilization(merged, model_), phase_utilization_);
+  const double utilization = std::max(measure_utilization(merged), phase_utilization_);
   if (window_count_ == 2) utilization_.reset(utilization);
   utilization_.add_sample(utilization, std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
   const double wait_share = get_wait_share(utilization_.get_value());
@@ -229,9 +220,7 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
       current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
-  Assignment planned = plan_assignment(current, wait_share, tile_map.get_version() == 0);
-  if (model_.is_remote() && wait_share > min_annealing_wait_share)
-    planned = annealing_planner_.improve_plan(std::move(planned), wait_share, merged.elapsed_seconds);
+  const Assignment planned = plan_assignment(current, wait_share, tile_map.get_version() == 0);
   if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
                                 get_noise_seconds(wait_share), task_uncertainty_seconds * model_.get_worker_task_rate(),
                                 static_cast<double>(merged.position_count), get_migration_size(current, planned),
@@ -239,7 +228,6 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
                                 model_.has_stream_changed()})) {
     return {};
   }
-  annealing_planner_.record_migration();
   std::vector<TileMove> moves;
   for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
     const TileId tile = model_.get_tile(vertex);
@@ -264,8 +252,6 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   // distant idle region. After one partition, another helps them only if it removes peers.
   const bool is_waiting = wait_share > 0.4;
   if (is_waiting && !is_initial_map && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
-  // A map that a recovery has restored fits speeds that the first windows do not show yet.
-  if (model_.is_remote() && !is_initial_map && window_count_ < restored_map_window_count) return diffused;
   const bool is_first_large_plan = is_waiting && is_initial_map && is_large_plan(current, diffused);
   if (window_count_ < next_partition_window_ && !is_first_large_plan) return diffused;
   Assignment partitioned = partition_graph(current);

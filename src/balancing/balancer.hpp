@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "balancing/annealing_planner.hpp"
 #include "balancing/load_model.hpp"
 #include "balancing/migration_trigger.hpp"
 
@@ -14,7 +13,7 @@ enum class BalancingMethod : std::uint8_t { combined, diffusion, partition };
 /// Decides from the measured windows which tiles move, and when. It runs on node 0, and reads no clock.
 class Balancer {
  public:
-  Balancer(BalancingMethod method, JobRunner run_job) : method_(method), annealing_planner_(std::move(run_job)) {}
+  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) {}
 
   /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
   /// `field_bytes` in total.
@@ -34,7 +33,6 @@ class Balancer {
   Assignment plan_assignment(const Assignment& current, double wait_share, bool is_initial_map);
 
   BalancingMethod method_;
-  AnnealingPlanner annealing_planner_;
   LoadModel model_;
   LoadWindow merged_window_;
   std::set<std::uint32_t> merged_tile_counts_;

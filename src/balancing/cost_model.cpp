@@ -87,11 +87,8 @@ double Assignment::get_phase_load(std::uint32_t node, std::size_t phase) const {
   const CostModel::Node& machine = model_->nodes[node];
   const double message_seconds =
       std::max(0.0, state.cut_seconds) + model_->peer_seconds * static_cast<double>(state.peers.size());
-  const double latency_factor =
-      state.peers.empty() ? std::min(machine.slowness, model_->median_slowness) : machine.slowness;
   return (machine.slowness * (state.work[phase] / phase_shares_[phase] + message_seconds) + machine.fixed_seconds) /
-             machine.worker_count +
-         latency_factor * model_->latency_seconds;
+         machine.worker_count;
 }
 
 double Assignment::get_penalty(std::uint32_t node, double reference_load) const {

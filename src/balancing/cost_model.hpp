@@ -37,11 +37,6 @@ struct CostModel {
   std::vector<Node> nodes;
   std::optional<std::uint32_t> pinned_vertex;
   double peer_seconds = 0;  ///< What a node spends for each peer.
-  /// What a node of slowness 1 waits for its peers' messages. A node with peers waits in proportion to its slowness,
-  /// however few tiles it has, because a slow machine also sends and receives late.
-  double latency_seconds = 0;
-  /// A node without peers waits as if it were at most this slow, so that emptying a faster node gains nothing.
-  double median_slowness = 1;
   /// Speeds vary, so every busy node is sometimes the slowest. A power mean of the loads with this exponent therefore
   /// predicts a run's time better than their maximum.
   int penalty_exponent = 8;

@@ -53,13 +53,6 @@ constexpr double penalty_memory_seconds = 8;
 constexpr double max_slowness_jump = 2;
 /// Slow machines also vary more within a window, which this exponent of their slowness stands for.
 constexpr double risk_aversion = 1.5;
-/// On separate machines, this share of the elapsed time counts as the latency of a node of slowness 1.
-constexpr double remote_latency_share = 0.25;
-/// From this `wait_share` on, separate machines are judged by their SpeedHistory alone.
-constexpr double remote_wait_share = 1.0 / 3;
-/// The share of the time for messages that the peers explain, and not the volume. A network's frames cost most.
-constexpr double local_peer_share = 0.5;
-constexpr double remote_peer_share = 0.8;
 
 using WeightedValues = std::vector<std::pair<double, double>>;
 
@@ -109,7 +102,6 @@ void LoadModel::add_window(const LoadWindow& window) {
   recent_seconds_ = 0.7 * recent_seconds_ + window.elapsed_seconds;
   recent_position_count_ = 0.7 * recent_position_count_ + static_cast<double>(window.position_count);
   elapsed_seconds_ = recent_seconds_ / recent_position_count_;
-  is_remote_ |= 2 * std::ranges::count(window.nodes, 1U, &NodeLoad::has_remote_peer) > std::ssize(nodes_);
   store_measurements(window);
   store_traffic(window);
   ++window_count_ == 1 ? initialize_noise() : update_noise();
@@ -120,9 +112,6 @@ void LoadModel::add_window(const LoadWindow& window) {
     correct_speeds_by_moves();
   }
   update_work(window.position_count);
-  if (window_count_ < initial_window_count) return;
-  for (Node& node : nodes_)
-    node.history.add_window(node.totals, node.is_timed ? std::optional(node.latest_slowness) : std::nullopt);
 }
 
 std::uint32_t LoadModel::get_vertex(TileId id) {
@@ -344,7 +333,6 @@ void LoadModel::correct_speeds_by_moves() {
     corrections[index] = std::max(std::exp(logarithm), min_slowness / slowness);
     nodes_[index].slowness.scale(corrections[index]);
     nodes_[index].latest_slowness *= corrections[index];
-    nodes_[index].history.scale_slowness(std::exp(errors[index] / (1 + weights[index])));
   }
   for (Tile& tile : tiles_) tile.task_seconds /= corrections[tile.previous_node];
 }
@@ -410,10 +398,7 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
   if (const auto entry = vertices_.find(get_tile_id(0, 1)); entry != vertices_.end())
     cost_model_.pinned_vertex = entry->second;
   if (std::exchange(has_stale_edges_, false)) build_edges();
-  if (is_remote_) apply_speed_histories(wait_share);
-  // Waiting machines issue in bursts, so one window's time for each position is uncertain.
-  calibrate_overheads(homes,
-                      is_remote_ ? std::max(1 / static_cast<double>(window_count_), std::pow(1 - wait_share, 2)) : 1);
+  calibrate_overheads(homes);
   return cost_model_;
 }
 
@@ -430,18 +415,6 @@ double LoadModel::estimate_slowness(Node& node, std::size_t tile_count, double w
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
   if (!is_held) node.peak_tile_count = tile_count;
   return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
-}
-
-void LoadModel::apply_speed_histories(double wait_share) {
-  const double weight = std::min(wait_share / remote_wait_share, 1.0);
-  WeightedValues slownesses;
-  for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    double& slowness = cost_model_.nodes[index].slowness;
-    slowness = std::lerp(slowness, nodes_[index].history.predict_slowness(), weight);
-    slownesses.emplace_back(slowness, 1);
-  }
-  cost_model_.median_slowness = get_weighted_median(slownesses);
-  cost_model_.latency_seconds = weight * remote_latency_share * elapsed_seconds_;
 }
 
 void LoadModel::build_edges() {
@@ -485,9 +458,8 @@ void LoadModel::build_edges() {
   cost_model_.edge_offsets.resize(tiles_.size() + 1, cost_model_.edges.size());
 }
 
-/// Divides the measured overheads among peers, volume and tasks, and leaves the rest with each node. `weight` is
-/// that of the latest window in the time for messages.
-void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes, double weight) {
+/// Divides the measured overheads among peers, volume and tasks, and leaves the rest with each node.
+void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
   for (std::size_t edge = 0; edge < edge_volumes_.size(); ++edge) cost_model_.edges[edge].seconds = edge_volumes_[edge];
   const Assignment volumes(cost_model_, homes);
   const auto get_rate = [this](const Node& node, float seconds) {
@@ -499,19 +471,15 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes, dou
     return total;
   };
   const auto divide = [](double total, double count) { return count > 0 ? total / count : 0; };
-  const double latest_seconds =
+  // Peers and volume rise and fall together, so each explains half of the time for messages.
+  const double message_seconds =
       std::max(0.0, message_cost_factor * sum_nodes([&](const Node& node) {
                       return get_rate(node, node.totals.message_seconds) / node.latest_slowness;
                     }));
-  message_seconds_ = std::lerp(message_seconds_, latest_seconds, weight);
-  // Peers and volume rise and fall together, so no measurement separates their shares.
-  const double peer_share = is_remote_ ? remote_peer_share : local_peer_share;
-  const double peer_seconds =
-      divide(peer_share * message_seconds_,
-             sum_nodes([&](const Node& node) { return volumes.get_peer_count(node.totals.node); }));
-  const double volume_seconds =
-      divide((1 - peer_share) * message_seconds_,
-             sum_nodes([&](const Node& node) { return volumes.get_cut_seconds(node.totals.node); }));
+  const double peer_seconds = divide(
+      message_seconds / 2, sum_nodes([&](const Node& node) { return volumes.get_peer_count(node.totals.node); }));
+  const double volume_seconds = divide(
+      message_seconds / 2, sum_nodes([&](const Node& node) { return volumes.get_cut_seconds(node.totals.node); }));
   const auto get_remainder = [&](const Node& node) {
     return get_rate(node, node.totals.overhead_seconds - node.totals.message_seconds);
   };

@@ -7,7 +7,6 @@
 
 #include "balancing/cost_model.hpp"
 #include "balancing/load_report.hpp"
-#include "balancing/speed_history.hpp"
 #include "placement/tile_map.hpp"
 
 namespace reprise {
@@ -49,9 +48,6 @@ class LoadModel {
   /// Call it once for each window, with the homes during that window. The higher `wait_share` is, the less the
   /// capacity of a node is worth, and the more it counts that the node has been slow at times.
   const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share);
-  /// Whether a network has separated most nodes from a peer.
-  [[nodiscard]] bool is_remote() const { return is_remote_; }
-  [[nodiscard]] double get_latest_slowness(std::uint32_t node) const { return nodes_[node].latest_slowness; }
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.
@@ -104,7 +100,6 @@ class LoadModel {
     double peak_slowness = 0;         ///< Rises with `slowness`, and falls at a limited rate.
     std::size_t peak_tile_count = 0;  ///< Its tiles when `peak_slowness` was measured.
     double mean_penalty = 1;          ///< A long average of a high power of `latest_slowness`.
-    SpeedHistory history;
     double task_rate = 0;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
 
@@ -124,9 +119,8 @@ class LoadModel {
   void correct_speeds_by_moves();
   void update_work(std::uint64_t position_count);
   double estimate_slowness(Node& node, std::size_t tile_count, double wait_share) const;
-  void apply_speed_histories(double wait_share);
   void build_edges();
-  void calibrate_overheads(const std::vector<std::uint32_t>& homes, double weight);
+  void calibrate_overheads(const std::vector<std::uint32_t>& homes);
 
   absl::flat_hash_map<TileId, std::uint32_t> vertices_;
   std::vector<Tile> tiles_;
@@ -137,8 +131,6 @@ class LoadModel {
   double elapsed_seconds_ = 0;
   double noise_seconds_ = 0;
   double min_timed_work_ = 0;
-  bool is_remote_ = false;
-  double message_seconds_ = 0;  ///< Of all nodes.
   CostModel cost_model_;
   std::vector<double> edge_volumes_;
   bool has_stale_edges_ = true;

@@ -41,10 +41,6 @@ struct NodeTotals {
   float message_seconds = 0;     ///< The part of that which is spent on messages.
   float busy_seconds = 0;        ///< Not idle, summed over the workers.
   float round_trip_seconds = 0;  ///< The mean over its frames; 0 unless the network has a high latency.
-  /// Whether it has a peer whose round trip time is that of a network. Only then are the next two measured.
-  std::uint32_t has_remote_peer = 0;
-  float stolen_seconds = 0;   ///< The hypervisor withheld a runnable core of the machine.
-  float running_seconds = 0;  ///< Summed over the machine's cores, like `stolen_seconds`.
 };
 
 struct NodeLoad : NodeTotals {

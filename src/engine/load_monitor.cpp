@@ -1,7 +1,5 @@
 #include "engine/load_monitor.hpp"
 
-#include <numeric>
-
 #include "balancing/float_exception_mask.hpp"
 
 namespace reprise {
@@ -50,10 +48,8 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
 }
 
 void LoadMonitor::record_wait(std::uint64_t future_position) {
-  // Waiting for a value that lags behind does not synchronize the nodes. Issuing may then be a whole interval ahead of
-  // execution, so a window's tasks and its samples would belong to different phases.
-  const std::uint64_t previous_position = std::exchange(last_wait_position_, stream_.position);
-  if (future_position < std::midpoint(previous_position, stream_.position)) return;
+  // A value from before the previous wait lags behind, so waiting for it does not synchronize the nodes.
+  if (future_position < std::exchange(last_wait_position_, stream_.position)) return;
   if (phases_.size() == max_stored_phase_count) phases_.pop_front();
   phases_.push_back({stream_.position, static_cast<std::uint32_t>(std::exchange(phase_digest_, 0) >> 32)});
 }
@@ -133,12 +129,6 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
                 take_tile_loads(request, old_sample_count)};
   load.round_trip_seconds =
       convert_to_seconds(engine_.get_messenger().take_mean_round_trip_time(*stream_.context.clock));
-  if (engine_.get_messenger().measure_high_round_trip_time()) {
-    const StealMeter::Times times = steal_meter_.take_times();
-    load.has_remote_peer = 1;
-    load.stolen_seconds = times.stolen_seconds;
-    load.running_seconds = times.running_seconds;
-  }
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

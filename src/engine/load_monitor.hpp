@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "engine/engine.hpp"
-#include "engine/steal_meter.hpp"
 #include "execution/task_sampler.hpp"
 
 namespace reprise {
@@ -56,7 +55,6 @@ class LoadMonitor {
   Stream& stream_;
   Engine& engine_;
   TaskSampler& sampler_;
-  StealMeter steal_meter_;
   std::uint64_t phase_digest_ = 0;
   std::uint64_t fragment_position_ = 0;
   std::uint64_t last_wait_position_ = 0;

@@ -1,7 +1,5 @@
 #include "engine/placement_controller.hpp"
 
-#include <system_error>
-
 #include "balancing/float_exception_mask.hpp"
 
 namespace reprise {
@@ -31,7 +29,6 @@ NodeSelector::Fields describe_fields(const Registry& registry) {
 PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator)
     : stream_(stream), monitor_(monitor), migrator_(migrator) {
   migrator.set_completion_handler(std::bind_front(&PlacementController::record_migration, this));
-  create_balancer();
   begin_window(start_time_);
 }
 
@@ -47,19 +44,6 @@ void PlacementController::on_tick(Duration now) {
     next_save_time_ = now + std::min<Duration>(now - start_time_, 30s);
     save_history();
   }
-}
-
-void PlacementController::create_balancer() {
-  balancer_.emplace(BalancingMethod::combined, std::bind_front(&PlacementController::start_job, this));
-}
-
-void PlacementController::start_job(std::function<void()> job) try {
-  job_thread_ = get_system_platform().start_thread([job = std::move(job)] {
-    const FloatExceptionMask mask;
-    get_system_platform().lower_thread_priority();
-    job();
-  });
-} catch (const std::system_error&) {  // At a limit on threads, the balancer continues without the job's result.
 }
 
 void PlacementController::begin_window(Duration now) {
@@ -87,7 +71,7 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   const TileMap& tile_map = stream_.tile_map;
   const NodeSelector::Fields fields = describe_fields(stream_.registry);
   if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
-    create_balancer();
+    balancer_.emplace();
     is_selection_migrating_ = migrator_.propose_tile_map(*target);
   } else if (std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
                                                                  selector_.restrict_tile_map(tile_map), fields.bytes);

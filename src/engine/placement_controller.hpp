@@ -5,7 +5,6 @@
 #include "balancing/placement_history.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
-#include "platform/platform.hpp"
 
 namespace reprise {
 
@@ -19,8 +18,6 @@ class PlacementController {
   void close();
 
  private:
-  void create_balancer();
-  void start_job(std::function<void()> job);
   void save_history();
   void begin_window(Duration now);
   void end_window(Duration now);
@@ -30,10 +27,9 @@ class PlacementController {
   Stream& stream_;
   LoadMonitor& monitor_;
   Migrator& migrator_;
-  std::unique_ptr<Thread> job_thread_;  ///< Joined after the destructor of `balancer_` has cancelled the job.
   NodeSelector selector_{stream_.layout.node_count};
-  std::optional<Balancer> balancer_;     ///< Never empty. It knows only the selected nodes.
-  bool is_selection_migrating_ = false;  ///< The migration in progress is not the balancer's.
+  std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
+  bool is_selection_migrating_ = false;              ///< The migration in progress is not the balancer's.
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);

@@ -90,36 +90,22 @@ TEST_F(AutomaticPlacement, SpreadsTheBusyTilesOfEachPhase) {
   }
 }
 
-/// Appears as the transport between the nodes of one machine, or as a network if `round_trip_time` is not 0.
-class FixedRoundTripTransport final : public Transport {
+/// Needs no polls of sockets, like the transport between the nodes of one machine.
+class SocketFreeTransport final : public Transport {
  public:
-  FixedRoundTripTransport(std::shared_ptr<Transport> inner, Duration round_trip_time)
-      : inner_(std::move(inner)), round_trip_time_(round_trip_time) {}
+  explicit SocketFreeTransport(std::shared_ptr<Transport> inner) : inner_(std::move(inner)) {}
   void send(std::uint32_t destination, std::string_view frame) override { inner_->send(destination, frame); }
   void poll(Duration timeout, const FrameHandler& handler) override { inner_->poll(timeout, handler); }
   bool poll_shared(const FrameHandler& handler) override {
     inner_->poll(Duration::zero(), handler);
-    return round_trip_time_ == Duration::zero();
+    return true;
   }
-  Duration measure_round_trip_time() override { return round_trip_time_; }
   void wake() override { inner_->wake(); }
   [[nodiscard]] std::size_t get_queued_bytes() const override { return inner_->get_queued_bytes(); }
 
  private:
   std::shared_ptr<Transport> inner_;
-  Duration round_trip_time_;
 };
-
-// The nodes mostly wait, so node 0 anneals on a thread of its own.
-TEST_F(AutomaticPlacement, UnloadsASlowMachineOfANetwork) {
-  config.max_message_delay = std::chrono::milliseconds(4);
-  config.configure_node = [](NodeContext& context) {
-    context.transport = std::make_shared<FixedRoundTripTransport>(context.transport, std::chrono::milliseconds(4));
-  };
-  node_slowness[1] = 6;
-  run_steps([](std::uint32_t, int) { return 1; }, 80);
-  EXPECT_LE(count_tiles(1, 0, tile_count), 3);
-}
 
 std::atomic<int> executed_count;
 
@@ -133,7 +119,7 @@ int measure_lead(std::uint64_t migration_count) {
   constexpr int step_count = 1500;
   ClusterConfig config = create_config(2);
   config.configure_node = [=](NodeContext& context) {
-    context.transport = std::make_shared<FixedRoundTripTransport>(context.transport, Duration::zero());
+    context.transport = std::make_shared<SocketFreeTransport>(context.transport);
     context.choose_tile_map = [=](TileMap map) {
       if (map.get_version() < migration_count) map.set_homes(2, {map.get_home(1, 2), map.get_home(0, 2)});
       return map;

@@ -15,12 +15,7 @@ namespace reprise::testing {
 class SyntheticCluster {
  public:
   SyntheticCluster(std::uint32_t node_count, std::uint32_t side, BalancingMethod method = BalancingMethod::combined)
-      : slowness(node_count, 1),
-        stolen_shares(node_count),
-        side_(side),
-        balancer_(method, [](const std::function<void()>& job) { job(); }),
-        tiles_(side * side),
-        tile_map_(node_count) {
+      : slowness(node_count, 1), side_(side), balancer_(method), tiles_(side * side), tile_map_(node_count) {
     std::iota(tiles_.begin(), tiles_.end(), 0);
   }
 
@@ -31,8 +26,6 @@ class SyntheticCluster {
   std::function<double(double x, double y)> get_task_seconds = [](double, double) { return 1e-4; };
   std::uint32_t phase_count = 1;
   std::vector<double> slowness;
-  std::vector<double> stolen_shares;  ///< Only reported: `slowness` has their effect.
-  bool is_remote = false;
   double peer_seconds = 1e-6;
   double latency_seconds = 0;  ///< All nodes wait this long in each step.
   double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
@@ -108,12 +101,7 @@ class SyntheticCluster {
     step_seconds_ = std::accumulate(max_seconds.begin(), max_seconds.end(), 0.0) / step_count + latency_seconds;
     ideal_seconds_ = work / capacity / step_count;
     window.elapsed_seconds = step_seconds_ * step_count;
-    for (NodeLoad& node : window.nodes) {
-      node.elapsed_seconds = static_cast<float>(window.elapsed_seconds);
-      node.has_remote_peer = is_remote ? 1 : 0;
-      node.stolen_seconds = static_cast<float>(stolen_shares[node.node] * window.elapsed_seconds / 2);
-      node.running_seconds = node.elapsed_seconds / 2 - node.stolen_seconds;
-    }
+    for (NodeLoad& node : window.nodes) node.elapsed_seconds = static_cast<float>(window.elapsed_seconds);
     return window;
   }
 
