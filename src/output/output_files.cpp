@@ -20,9 +20,6 @@ constexpr std::string_view replaced_directory_name = ".reprise-replaced";
 /// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
 constexpr std::string_view removed_name = ".reprise-removed";
 
-/// Each fsync flushes the device. For fewer files, that is likely to take less than Disk::sync_tree().
-constexpr std::uint64_t min_tree_sync_member_count = 2048;
-
 /// A directory that exists if the mode of the file `staging_path` has been set, even if to the default one.
 Path get_mode_marker(const Path& staging_path) {
   return staging_path.parent_path() / ".reprise-modes" / staging_path.filename();
@@ -104,14 +101,6 @@ void exchange_by_renames(Disk& disk, const Path& source, const Path& target) {
   if (failure) std::rethrow_exception(failure);
 }
 
-void sync_each_member(Disk& disk, const Path& directory) {
-  for (const std::string& name : disk.list_directory(directory)) {
-    const Path path = directory / name;
-    disk.get_status(path).is_directory ? sync_each_member(disk, path) : sync_file(disk, path);
-  }
-  disk.sync_directory(directory);
-}
-
 }  // namespace
 
 Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_directory) {
@@ -154,8 +143,11 @@ void sync_members(Disk& disk, const Path& directory, std::span<const std::string
 }
 
 void sync_all_members(Disk& disk, const Path& directory) {
-  if (count_members(disk, directory) < min_tree_sync_member_count || !disk.sync_tree(directory))
-    sync_each_member(disk, directory);
+  for (const std::string& name : disk.list_directory(directory)) {
+    const Path path = directory / name;
+    disk.get_status(path).is_directory ? sync_all_members(disk, path) : sync_file(disk, path);
+  }
+  disk.sync_directory(directory);
 }
 
 std::uint64_t count_members(Disk& disk, const Path& directory) {

@@ -105,9 +105,6 @@ class Disk {
   /// Returns the names of the entries in ascending order.
   virtual std::vector<std::string> list_directory(const Path& path) = 0;
   virtual void sync_directory(const Path& path) = 0;
-  /// Makes everything below `directory` durable with one flush of the device, which also waits for the file system's
-  /// other data. Returns false if the caller must sync each file instead.
-  virtual bool sync_tree(const Path& /*directory*/) { return false; }
   /// Atomically replaces `target`. Both paths must be on one file system.
   virtual void rename(const Path& source, const Path& target) = 0;
   /// Atomically swaps two existing paths. Returns false if their file system cannot do that.

@@ -1,8 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -59,12 +57,7 @@ class SystemFile final : public File {
   void write_uncached(std::uint64_t offset, std::string_view head, std::string_view body) override {
     if (try_write_directly(offset, head, body)) return;
     File::write_uncached(offset, head, body);
-    evict_pages();
-  }
-
-  /// Waits for the write-back, and throws if it has failed. A failure is reported only once, so a later fsync through
-  /// another descriptor would miss it.
-  void evict_pages() {
+    // A failed write-back is reported only once, so a later fsync through another descriptor would miss it.
     constexpr int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     check(TEMP_FAILURE_RETRY(::sync_file_range(descriptor_.get(), 0, 0, flags)), "cannot write");
     ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -201,21 +194,6 @@ class SystemDisk final : public Disk {
   }
 
   void sync_directory(const Path& path) override { SystemFile(path, O_RDONLY | O_DIRECTORY, 0).sync(); }
-  bool sync_tree(const Path& directory) override {
-    const Descriptor descriptor(TEMP_FAILURE_RETRY(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)));
-    struct statfs volume {};
-    if (::fstatfs(descriptor.get(), &volume) != 0) return false;
-    // On other file systems, such as FUSE, syncfs() may return before the data are durable.
-    if (volume.f_type != EXT4_SUPER_MAGIC && volume.f_type != XFS_SUPER_MAGIC) return false;
-    // The error may be that of an unrelated file.
-    if (::syncfs(descriptor.get()) != 0) return false;
-    // syncfs() omits a failed write-back that it has reported to another caller, and any before Linux 5.8.
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-      if (entry.is_regular_file()) SystemFile(entry.path(), O_RDONLY, 0).evict_pages();
-    }
-    sync_directory(directory);  // Fails if the journal has been aborted.
-    return true;
-  }
   void rename(const Path& source, const Path& target) override { std::filesystem::rename(source, target); }
   bool exchange(const Path& source, const Path& target) override {
     const int result = ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE);

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
 
 #include <mutex>
 #include <random>
@@ -63,20 +61,6 @@ TEST(DiskTest, WritesUncachedPiecesOfAnySize) {
   writer.flush_remainder();
   file->close();
   EXPECT_TRUE(read_file(get_system_disk(), directory / "file") == expected);
-}
-
-TEST(DiskTest, SyncsATreeAtOnceOnlyOnALocalFileSystem) {
-  const testing::TemporaryDirectory directory;
-  Disk& disk = get_system_disk();
-  EXPECT_FALSE(disk.sync_tree("/proc/self"));
-  EXPECT_FALSE(disk.sync_tree(directory / "missing"));
-  disk.create_directory(directory / "array");
-  write_file(disk, directory / "array/0", "chunk");
-  struct statfs volume {};
-  ASSERT_EQ(statfs(directory.get_path().c_str(), &volume), 0);
-  EXPECT_EQ(disk.sync_tree(directory.get_path()),
-            volume.f_type == EXT4_SUPER_MAGIC || volume.f_type == XFS_SUPER_MAGIC);
-  EXPECT_EQ(read_file(disk, directory / "array/0"), "chunk");
 }
 
 TEST(DiskTest, CreatesListsAndRemovesTrees) {
