@@ -58,3 +58,24 @@ Rank 0's machine still has no idle time. Its tunnel takes 29%, and 20% are exits
 
 A second set of 19 machines wrote the same bytes in 100 steps: 22.1, 20.7 and 20.6 s with eviction, and 23.0, 18.7 and 20.7 s with `O_DIRECT`. That is no clear gain. From
 launch to exit it is 94 MiB/s, where plain TCP brought the same machine 160. Locally, saving 1.5 GiB of copies took 2.34 and 2.33 s before, and 1.96 and 2.09 s after.
+
+## One flush for a store
+
+The main job's chunks have 32 KiB, and a snapshot has about 37,000. They are too small for `O_DIRECT`, and each got an `fsync` of its own, which flushes the
+device even if the data have been written. 3,000 such files on ext4, from 12 threads on one core of a loaded machine, two runs:
+
+| | MB/s |
+| --- | --- |
+| Write-back started for each file, then an `fsync` for each | 62, 88 |
+| The same with one `syncfs` | 391, 359 |
+| Only `syncfs` | 280, 274 |
+| `O_DIRECT`, with an `fsync` for each; with one `syncfs` | 86, 98; 309, 277 |
+| Eviction after every 45 files, and one `syncfs` | 250, 295 |
+
+d89295bb used `syncfs` from 2,048 files on, on ext4 and XFS. On 64 machines, `coastal --refine 4 --tiles 328 --steps 200 --snapshot-interval 15` then took 25.8, 18.4 and 21.6 s from launch to
+exit, and 20.6 and 18.7 s without it. **It gained nothing, and is reverted,** since it also waits for other programs' data. Presumably one store's flushes overlap the next one's transfer. The main job,
+with twelve times the files in a store, was not tried. `O_DIRECT` from 16 KiB on took 18.3 s against 16.8, in single runs.
+
+The balancer had emptied rank 0 within the loop's 8 s in all three logged runs. A profile of its machine during one of the deliveries with `syncfs`: 17% idle, 48% in the program, 18% in the kernel's
+workers for the disk and the network, and 14% in the tunnel. The kernel has 77% of all samples, the idle time included. New pages take 9%, exits to the host 6%, decompression 6% and checksums 3%. No single cost remains whose
+removal would reach 85% of plain TCP's rate. Fewer, larger chunks are untried.

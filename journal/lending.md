@@ -85,6 +85,7 @@ What remains, in order:
 2. Let a plan change until its position is reached, so that a late report needs no second migration.
 3. Time the repaired windows alone, on 64 machines too, and with a control run for the even load.
 
-## The correction of the load windows is reverted
+## The correction of the load windows was reverted
 
 On 64 machines it cost 17% of the rate: see [figures-of-0.6.0.md](figures-of-0.6.0.md). Commit a4bcead0 has it, with its test.
+[balancing-machines-with-bursts.md](balancing-machines-with-bursts.md) has a second attempt, and the bound on the lead.
