@@ -70,7 +70,8 @@ One build with switches, alternating, in steps/s. The 64 ran the small job for 2
 | With fences in rounds of 50 ms | | 59.6 | 6.4 |
 
 The medians are 1.02 and 0.91 times the former's, where the model had promised 1.02 to 1.11. The loss was not profiled. In the two slow runs 7 and 10 nodes ended empty, against 3 or 4 in
-three others, and the slowest steps were longer. Our guess is that the model's migrations are too cheap, since it has no cost for new connections. The model has now overrated a policy twice.
+three others. They moved 1,696 and 1,943 tiles in 23 migrations each, the two fast runs about 1,000, and the former balancer 529 to 620 in about 10.
+Our guess is that the model's migrations are too cheap, since it has no cost for new connections. The model has now overrated a policy twice.
 
 H2, H7 and the rate of H1 are missed. For H7, `coastal` times node 0's issuing, which waits for the step duration once in 20 steps, so the p99 is probably that wait; a shorter lead did not smooth it.
 [delivery-rate.md](delivery-rate.md#one-flush-for-a-store) has the delivery.
