@@ -212,7 +212,9 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
   if (const auto* failure = std::get_if<Failure>(&message); failure && !failure_) failure_ = *failure;
   if (peer == parent_) {
     end_silence(parent_silence_);
-    if (const auto* state = std::get_if<EpochState>(&message)) apply_state(*state);
+    // After a partition, an earlier connection may still deliver a state from before this spare's admission.
+    const auto* state = std::get_if<EpochState>(&message);
+    if (state != nullptr && state->join_count >= state_.join_count) apply_state(*state);
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) handle_heartbeat(*heartbeat);
   } else if (const auto child = children_.find(peer); child != children_.end()) {
     end_silence(child->second.silence);
