@@ -96,6 +96,15 @@ No seed lost a checkpoint or had two active epochs.
 So few findings made the schedule suspect, and mutations tested it. Releasing a node before its copies are rebuilt fails at seed 9. Dropping the joint quorum went unnoticed in 100 seeds of the new `churn` schedule, whose changes overlap,
 because no fault fell between a proposal and its delivery. `churn` now also drains all nodes but three and cuts them off at that moment, and the mutation loses a checkpoint at seed 1. Without it, 200 seeds pass.
 
+With the fix for seed 9046, 2,600 further seeds of `membership` passed, and 4 of 2,800 seeds of `churn` failed, from seed 10,200 on. All four are waits; none lost a checkpoint or had two epochs.
+The seeds repeat only at the commit "Replace a stalled link although the peer sends on another connection" as it was before its rebase, since other changes alter the schedule.
+
+| Seed of `churn` | Finding | State |
+| --- | --- | --- |
+| 10838, 11833 | A drained node was cut off, joined again and got its vote back. A stale `EpochState` that released it then made it exit, and in 10838 the next restart waited for it. The order of events was inferred from the log | Fixed: a member ignores a state with a lower `join_count`, and both seeds pass. No test of its own covers it |
+| 12113 | A node of the host list restarted with an empty disk after all other listed machines had left. It reaches no member, and ignores the coordinator's notice, which needs a state of the run | Open. The run goes on without it, and `--join` is the remedy |
+| 12410 | Two machines joined just as the coordinator was deposed, and never became spares. Probably that coordinator refused their unknown ids, which a node without a state cannot tell from a current refusal | Open, and not confirmed. The run goes on without them |
+
 ## Unanswered connections
 
 The suggested repair for the race in `Peers::close_unanswered_connections` was to reset the counts at each promise. Elections that follow each other within a timeout would then keep a dead link for ever.
@@ -127,3 +136,7 @@ The run began on machines 0 to 5, in three failure domains of two, with `--refin
 
 The 36,000 steps were sized for 200 steps/s, but these machines made 75, and the time for the cluster ran out at step 24,847. So this run gave no checksum. Of the 1,288 files on the last coordinator's disk, 1,287 equal those
 of the sequential run. The other one is the time series that was still growing.
+
+A second run on new machines had the same events within 71 s, and 9,000 steps. It ended on the six machines that had joined, 35 s after the last first machine was destroyed, with status 0 on all of them.
+The checksum, cee1ddaa8a38d06f, and all 946 files on the last coordinator's disk equal those of the sequential run. The joins, the drain and the SIGTERM caused no recovery.
+The lost domain cost 11.4 s, and the two lost machines 5.4 and 7.8 s, of which 1.3 to 1.8 s were detection and most of the rest repeated work.
