@@ -94,7 +94,14 @@ the share of the tiles, so nothing was changed. Larger tiles or a longer coast m
 
 Quiet, one run of 300 steps or 40 s on 2 nodes of 8 workers: MPI takes 473 ms for a step, and Reprise with checkpoints, forcing and the history 132 ms, which is 3.6 times the rate. Without any of
 the three it took 142 ms, so their cost is below the noise. Loaded, on 2 nodes of 2 workers, a step took 89 ms, 92 with forcing and a record every 5 steps, and 99 with a
-checkpoint every 3 s. The five minutes of the target were not run.
+checkpoint every 3 s.
+
+A second quiet machine gave MPI 399, 449 and 344 ms in runs of 20 steps, and Reprise with forcing 140 ms and the same checksum, which is 2.8 times the rate.
+
+**The five minutes of the target are not shown.** The attempt ran its reference, without checkpoints and files, on the other 16 CPUs at the same time, on the wrong guess that this
+would cost little. It halved both rates, and the host withheld 287 s of CPU. A limit of 440 s stopped both before their checksums. By the task counts, the run with everything had made about 1,420 steps, 28 records
+and its checkpoints, and the reference about 1,540. So the three cost about 8% together. That is 1.3 times the rate of an MPI run that had the machine to itself.
+Run `measure_data.py ocean` alone.
 
 ## Questions for 8 machines of 8 cores
 
