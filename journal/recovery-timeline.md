@@ -75,3 +75,19 @@ The spare asked for 1 MiB at a time, and each request could wait behind the veri
 | Followers that start when a node is suspected | They would hide the set-up, 0.6 to 0.8 s on 500 machines, in the idle time of the detection. But the suspicion comes only 0.5 s before the verdict, and every stall of a machine would start a second process on all nodes |
 
 The new epoch's balancer also moved 2,168 tiles 7 s after the recovery, which cost 2.5 s that no report attributes to the failure.
+
+## Beside 0.5.0
+
+aa23a490 alternated with 0.5.0, twice each. The first two rows had equal checksums in all runs.
+
+| | 0.5.0 | New |
+| --- | --- | --- |
+| R2: the small job on 64 machines and 2 spares, s as `--report` gives it | 4.65, 8.89, 4.87 | 4.67, 3.96 |
+| Of that, detection; the start | 1.75, 6.75, 1.75; 0.27, 0.35, 0.21 | 1.25, 1.25; 0.25, 0.32 |
+| R3: `coastal --refine 3 --steps 3000` on 7 nodes and 2 spares of one 8-core machine, rate over the undisturbed one | 0.49, 0.45 | 0.58, 0.55 |
+
+The start is level with the release's again. The repeated work depends on when the pause comes, so two samples do not give R2's mean: by its parts, that is about 5.5 s.
+
+With 2 GiB on each of 3 machines of 2 cores, a quarter of it changing, the first checkpoint was acknowledged after 80 s. No second one followed within 40 s, so a node that was killed at 120 s
+lost 81 s, of which the start took 10.9. The next acknowledgement came 70 s after the kill, behind the repair. A disk held at most 9.2 GiB, and the manual's rule gives 9.0 without the last checkpoints.
+This was one run, and its checksum was not compared. The interval after a first checkpoint that takes a minute is the next thing to tune.
