@@ -1,6 +1,6 @@
 # Second reading of the speed and file changes
 
-A model that wrote none of this code read the changes from ea68f614 to 13c78930. It built and ran nothing, so each finding comes from the source alone.
+A model that wrote none of this code read the changes from ea68f614 to 13c78930, and then the changes of tests and the fixes up to 3b36cba5. It built and ran nothing, so each finding comes from the source alone.
 
 ## Faults and suspicions
 
@@ -65,6 +65,17 @@ The answers come from docs/file-layer.md and four headers: `file_server.hpp`, `f
 
 The headers sufficed for the routes. Two facts came only from the manual. `OpenRoute::program_write` does not name the choice between `adopt_original` and `open_copy`, and the comment of `CopiedFiles` suggests that there is always a copy.
 `OutputResolver` says that another node "gets no content", but not that `require_content` then stops the run.
+
+## What followed
+
+| Finding | Outcome |
+| --- | --- |
+| Relays | fcab8ad0 disables both kinds under synchronous launches, which closes the sequence above. The README lists a similar stall with asynchronous launches as a known issue, which has no test |
+| Cycles | 8e6ab057 adds a test, and sanitizer builds repeat each check. They apply each exit before the next fragment, so only other builds defer several exits. I3 is now read as allowing a cached result of the check |
+| The listing stop | It stays, since 0.5.0 was wrong there and rare uses are to stop. The README's known issue still names only `local`, and its remedy, the default location, now stops too on separate disks |
+| One flush | d739a7f5 reverts it, with its test |
+
+No other existing test changed in these commits, apart from an added parameter in `messaging_test.cpp`.
 
 ## Not read
 
