@@ -6,6 +6,12 @@
 2. Why are the last ones last, and what does a bare exchange of the same frames reach on the same machines?
 3. What gets worse with more tiles, with dependent reductions, and with all output sent to one machine?
 
+For the second run, after the changes that followed the first table:
+
+4. Did the checkpoint connections (8acb41b2) and the relays (d68d7e6e) remove the stalls?
+5. What is the ratio to 0.5.0, in alternating runs on the same machines?
+6. Does failure detection after 1.25 s declare healthy machines failed at this size?
+
 ## Method
 
 **800 machines were not available, so these runs have 495 and 5 spares,** of one core each. The job is the full one, so a machine has 8.3 tiles instead of 5.1:
