@@ -60,4 +60,12 @@ The halos and the empty task were slower in each pair, and their medians lie jus
 | Explicit | 95.7, 99.9, 109.6 | 86.5, 96.6, 98.4 | 11%, 3%, 11% |
 | Implicit | 17.1, 16.4, 12.5 | 13.7, 8.4, 7.8 | 25%, 95%, 61% |
 
-The goal is 10%. The check's share of the samples had suggested 12 to 14% for the implicit solver, so most of its cost there is not explained.
+The goal is 10%. The check's share of the samples had suggested 12 to 14% for the implicit solver, but the check also turned off compiled schedules and took a lock.
+After [the fixes](lab-installation.md#the-finite-check), at c0cce642, six pairs of 100 and 600 steps in alternating order gave equal checksums:
+
+| | Without | With | Added time | Mean |
+| --- | --- | --- | --- | --- |
+| Explicit | 94.2, 100.1, 95.1, 104.1, 98.6, 106.3 | 82.8, 92.1, 100.5, 90.3, 102.7, 95.9 | 14%, 9%, -5%, 15%, -4%, 11% | 7% |
+| Implicit | 15.3, 15.2, 17.3, 16.4, 18.1, 18.6 | 15.6, 14.1, 17.0, 15.4, 16.3, 16.5 | -2%, 8%, 2%, 6%, 11%, 12% | 6% |
+
+The means meet the goal, with a standard error of 4 and 2 points. The first two fixes were not timed by themselves.
