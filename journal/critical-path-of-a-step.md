@@ -67,18 +67,22 @@ One run of 12,000 steps switched the halo buffers every 100 steps, and independe
 
 | Change | Rate over the unchanged one | |
 | --- | --- | --- |
-| Halo buffers; 58 intervals each | 1.03 ± 0.03 | Kept |
+| Halo buffers; 58 intervals each | 1.03 ± 0.03 | Open |
+| The same on another 64 machines, in a run that its time limit ended; 61 each | 1.02 ± 0.04 | Open |
 | An idle node holds a frame for at most 4 ms | 0.99 ± 0.03 | Not kept |
 | Collectives are never held, and the end of a wait flushes no incomplete frame | 1.03 ± 0.03 | Not kept |
 | Implicit, 8 machines of 8 cores: halos wait for the ready tasks, and so leave with the value | 0.96 ± 0.07 | Not kept |
 
-**None is significant,** and the model's 10% for the buffers is two standard errors above the measurement. They stay because they remove a dependence that the timeline
-shows, and because the model predicts more for more machines. Compare them on several hundred, and remove them if they gain nothing there.
+The runs that switch buffers have a further field, so their checksums have no reference.
+
+**None is significant,** and the model's 10% for the buffers is three standard errors above the two measurements together. So their gain is not confirmed. They are still
+in the code (95dba819), because the second measurement came after the last code change. Remove them unless a comparison on several hundred machines, or on machines of 8 cores, shows a gain.
 
 **H2 is missed by these changes.** What stands in the way is the machines' stalls: [leaving out the worst](fewer-machines.md) gained nothing either.
 
 **H3 is missed.** On 8 noisy machines of 8 cores, two alternating pairs gave 142 and 77 steps/s against the release's 112 and 62, which is 1.26 times. The tasks would have allowed 375.
-Apart from one gap at the start of the timeline, the critical path was 39% frames in flight, 29% tasks, 10% copies, 7% scheduling and 7% held frames, which were 29% in the release.
+On another 8, 3b36cba5 ran 2,000 steps at 180, 143 and 154 steps/s, alternating with the release at 110 and 88, which is 1.6 times. The changes that contribute were not separated.
+Apart from one gap at the start of the timeline, the first set's critical path was 39% frames in flight, 29% tasks, 10% copies, 7% scheduling and 7% held frames, which were 29% in the release.
 
 ## The round of halos on one machine
 

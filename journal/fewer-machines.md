@@ -47,6 +47,17 @@ gains less than 10%. With a high latency, node 0 is the only root for 9 to 32 no
 It shows the balancer only the selected nodes, and starts a new one at each change. A term in the cost model was the alternative, but the wait is a maximum over the nodes, which no move of one tile lowers.
 The kernel's round trip time needs no timestamps, but its minimum hides the stalls, and its mean includes delayed acknowledgements.
 
-**H4 is missed.** The forced selection gave 1.7 times the rate of all 64 machines, which [was 1.27 times the release's](figures-of-0.6.0.md), and 2.0 times the release's on 8 machines in one run.
-The final selector starts from blocks instead of a new partition, and has not been timed. It cannot time the machines without tiles, so when half of
+The final selector starts from blocks instead of a new partition. It cannot time the machines without tiles, so when half of
 the gain is lost, it returns to all of them and selects again. That rule has run only on synthetic windows.
+
+## Result
+
+3b36cba5 alternating with 0.5.0, in steps/s in the loop, with equal checksums. The time limit ended the first series after 7 runs.
+
+| Implicit, 100 steps | 0.5.0 | New | Ratio of medians | Launch to exit, s: 0.5.0; new |
+| --- | --- | --- | --- | --- |
+| 64 machines of one core | 3.8, 5.2, 3.9 | 6.5, 5.2, 6.7, 7.9 | 1.7 | 31, 24, 32; 22, 24, 19, 18 |
+| 8 of 8 cores | 8.0, 8.8, 12.1 | 9.7, 15.4, 10.7 | 1.2 | 15, 16, 12; 14, 12, 12 |
+
+**H4 is missed.** Before the selector, these ratios were [1.27](figures-of-0.6.0.md) and [1.2](reduction-patterns.md). On 8 machines, two of the three trials were undone, and their migrations lie in
+the measured steps. The two slowest new runs on 64 machines also moved most tiles again at the end of the trial, which their logs do not identify as an undo or a further trial. A rate over 1.2 s is a noisy baseline, so a longer one is the next attempt.
