@@ -255,6 +255,7 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
   bool is_in_share = is_local;
   bool has_remote_slices = !is_local;  // From the view of the task.
   point_plans_.clear();
+  buffered_accesses_.clear();
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const AccessPlan* plan =
         point_plans_.emplace_back(find_relevant_plan(launch.get_access(index), point_index, is_local));
@@ -268,7 +269,7 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
   for (std::size_t index = 0; has_remote_slices && index < launch.get_access_count(); ++index) {
     // A write fetches too, so that elements which the task does not assign keep their values.
     if (point_plans_[index] != nullptr && !is_reduction(launch.get_access(index).get_privilege())) {
-      fetch_slices(point, index, *point_plans_[index]);
+      fetch_access(point, launch, index);
     }
   }
   for (GhostPlan& plan : ghost_plans_) {
@@ -283,6 +284,23 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
       update_slices(point, index, access.get_privilege(), *point_plans_[index]);
     }
   }
+}
+
+void Analyzer::fetch_access(const Point& point, LaunchView launch, std::size_t access_index) {
+  AccessPlan& plan = *point_plans_[access_index];
+  const std::size_t operation_count = draft_.operations.size();
+  fetch_slices(point, access_index, plan);
+  // A field whose remote parts have not changed is unlikely to get a writer soon.
+  if (!has_halo_buffers_ || draft_.operations.size() == operation_count || point.owner != layout_.node_index) return;
+  const AccessWord access = launch.get_access(access_index);
+  if (!access.is_read_only() || get_tile_view(registry_, access, point.index).layout) return;
+  HaloBuffer* buffer = LocalData::find_halo_buffer(plan);
+  if (buffer == nullptr) return;
+  for (const TileSlice& slice : plan.slices) {
+    if (HaloBuffer::is_buffered(slice)) links_.add_use(slice, false);
+  }
+  add_fill(point, buffer->slice, buffer->fill);
+  buffered_accesses_.push_back(access_index);
 }
 
 void Analyzer::fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan,
@@ -386,18 +404,47 @@ void Analyzer::plan_ghost_fills(LaunchView launch, const Point& point, bool is_c
     if (plan.fill == nullptr || !is_chained) continue;
     if (plan.sources != nullptr) links_.add_uses(plan.sources->slices, false);
     links_.add_uses(point_plans_[index]->slices, false);  // A migration overwrites the ghost cells with the tile.
-    links_.add_use(plan.padded->ghost_slice, true);
-    links_.finish_operation();
-    draft_.operations.push_back({.kind = OperationKind::fill,
-                                 .worker = choose_worker(point.placement),
-                                 .point = 0,
-                                 .position_offset = point.position_offset,
-                                 .placement = point.placement,
-                                 .peer = layout_.node_index,
-                                 .slice = &plan.padded->ghost_slice,
-                                 .ghost_fill = std::exchange(plan.fill, nullptr),
-                                 .access_types = nullptr});
+    add_fill(point, plan.padded->ghost_slice, *std::exchange(plan.fill, nullptr));
   }
+}
+
+void Analyzer::add_fill(const Point& point, const TileSlice& destination, GhostFill& fill) {
+  links_.add_use(destination, true);
+  links_.finish_operation();
+  draft_.operations.push_back({.kind = OperationKind::fill,
+                               .worker = choose_worker(point.placement),
+                               .point = 0,
+                               .position_offset = point.position_offset,
+                               .placement = point.placement,
+                               .peer = layout_.node_index,
+                               .slice = &destination,
+                               .ghost_fill = &fill,
+                               .access_types = nullptr});
+}
+
+bool Analyzer::add_flat_view(std::size_t access_index, Privilege privilege) {
+  AccessPlan& plan = *point_plans_[access_index];
+  AccessPlan* view_plan = &plan;
+  std::byte* direct_memory = nullptr;
+  if (is_reduction(privilege)) {
+    draft_.transfer_bytes += plan.element_count * plan.field->type.size;
+  } else if (std::ranges::count(buffered_accesses_, access_index) != 0) {
+    for (const TileSlice& slice : plan.slices) {
+      if (!HaloBuffer::is_buffered(slice)) links_.add_use(slice, false);
+    }
+    links_.add_use(plan.halo_buffer->slice, false);
+    view_plan = &plan.halo_buffer->view;
+  } else {
+    links_.add_uses(plan.slices, privilege != Privilege::read);
+    const Segments& segments = LocalData::get_view_segments(plan);
+    if (segments.is_contiguous()) direct_memory = segments.get_block().data();
+  }
+  const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
+  draft_.views.push_back(is_staged ? DynamicView{view_plan, plan.element_count | OperationPlan::staged_flag}
+                                   : DynamicView{direct_memory, plan.element_count});
+  if (layout_.node_count > 1 || is_finite_checked_) plan_views_.push_back({&plan, 0});
+  draft_.access_types.push_back({plan.field->type, privilege});
+  return is_staged;
 }
 
 void Analyzer::add_padded_view(std::size_t access_index, Privilege privilege) {
@@ -435,20 +482,7 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
       continue;
     }
     has_flat_grid_view |= plan.field->has_ghost_cells;
-    std::byte* direct_memory = nullptr;
-    if (is_reduction(privilege)) {
-      draft_.transfer_bytes += plan.element_count * plan.field->type.size;
-    } else {
-      links_.add_uses(plan.slices, privilege != Privilege::read);
-      const Segments& segments = LocalData::get_view_segments(plan);
-      if (segments.is_contiguous()) direct_memory = segments.get_block().data();
-    }
-    const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
-    is_plain = is_plain && !is_staged;
-    draft_.views.push_back(is_staged ? DynamicView{&plan, plan.element_count | OperationPlan::staged_flag}
-                                     : DynamicView{direct_memory, plan.element_count});
-    if (layout_.node_count > 1 || is_finite_checked_) plan_views_.push_back({&plan, 0});
-    draft_.access_types.push_back({plan.field->type, privilege});
+    is_plain = !add_flat_view(index, privilege) && is_plain;
   }
   if (is_finite_checked_) store_checked_runs(launch, point.index);
   share_access_types(first_type);

@@ -33,6 +33,8 @@ class Analyzer {
   /// One message for each of `transfers`. `message_counts` numbers those of one migration, by peer.
   std::shared_ptr<TileOperations> plan_transfers(std::span<const TileTransfer> transfers,
                                                  absl::flat_hash_map<std::uint32_t, std::uint64_t>& message_counts);
+  /// From now on, a task that waits for a part of a halo reads the local parts from a HaloBuffer.
+  void enable_halo_buffers() { has_halo_buffers_ = true; }
 
  private:
   struct Point {
@@ -73,6 +75,8 @@ class Analyzer {
   bool find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task);
   /// The messages are numbered from `first_slice_index`.
   void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan, std::size_t first_slice_index = 0);
+  /// Fetches the slices of an access, and fills its HaloBuffer if it should have one.
+  void fetch_access(const Point& point, LaunchView launch, std::size_t access_index);
   /// Sends the home's `slice` to `point`, if possible in the operation that sends other slices of this version.
   void send_slice(const Point& point, std::uint64_t tag, const TileSlice& slice);
   /// Sets GhostPlan::padded, and returns whether the task is chained.
@@ -82,6 +86,10 @@ class Analyzer {
   GhostFill* find_ghost_fill(const TileView& view, std::size_t access_index, Privilege privilege);
   /// Adds a fill operation, or sets GhostPlan::fill, for each access whose ghost cells are invalid.
   void plan_ghost_fills(LaunchView launch, const Point& point, bool is_chained);
+  /// Ends an operation whose uses have been added, apart from the write of `destination`.
+  void add_fill(const Point& point, const TileSlice& destination, GhostFill& fill);
+  /// Adds the uses and the view of an ordinary subset to the current task, and returns whether it is staged.
+  bool add_flat_view(std::size_t access_index, Privilege privilege);
   /// Adds the view of a padded tile or an interior to the current task.
   void add_padded_view(std::size_t access_index, Privilege privilege);
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
@@ -113,6 +121,7 @@ class Analyzer {
   std::size_t strip_bytes_;
   bool is_checked_;
   bool is_finite_checked_;
+  bool has_halo_buffers_ = false;
   std::map<std::uint64_t, Chain> chains_;  ///< By encoded placement.
   std::uint64_t recording_count_ = 0;
 
@@ -121,7 +130,8 @@ class Analyzer {
   DependenceGraphBuilder links_;
   TransferJoiner joiner_;
   std::vector<AccessPlan*> point_plans_;
-  std::vector<GhostPlan> ghost_plans_;  ///< Parallel to `point_plans_`, if the program has ghost cells.
+  std::vector<GhostPlan> ghost_plans_;          ///< Parallel to `point_plans_`, if the program has ghost cells.
+  std::vector<std::size_t> buffered_accesses_;  ///< Of the current point: those that read a HaloBuffer.
   std::vector<CopyUse> copy_uses_;
   std::vector<std::uint32_t> points_;
   std::vector<DynamicView> plan_views_;             ///< See OperationPlan::plan_offset.

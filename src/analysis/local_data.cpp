@@ -7,6 +7,8 @@
 namespace reprise {
 namespace {
 
+/// Copying this much takes a few microseconds, which is little beside a high latency.
+constexpr std::size_t max_halo_buffer_bytes = std::size_t{32} << 10;
 /// A plan with no valid copy is freed once this many changes of the share have passed without a use.
 constexpr std::uint32_t max_unused_share_count = 4;
 constexpr std::uint32_t losses_per_expiry = 32;
@@ -70,6 +72,24 @@ void watch_remote_tile(const Tile& tile) {
   std::vector<IndexRange>& watched = tile.field->watched_remote_elements;
   const IndexRange elements = tile.field->get_tile_elements(tile.index);
   watched.insert(find_first_run_after(watched, elements.begin), elements);
+}
+
+/// `halo_buffer` is null, or has the slices for which HaloBuffer::is_buffered returns true.
+Segments list_view_segments(const AccessPlan& plan, std::byte* halo_buffer) {
+  Blocks blocks;
+  bool is_ordered = true;
+  for (const TileSlice& slice : plan.slices) {
+    is_ordered = is_ordered && plan.get_region(slice).ordinals.size() == 1;
+    if (halo_buffer != nullptr && HaloBuffer::is_buffered(slice)) {
+      blocks.emplace_back(std::exchange(halo_buffer, halo_buffer + slice.byte_count), slice.byte_count);
+    } else if (slice.resource == slice.tile) {
+      plan.field->append_blocks(slice.tile->index, plan.get_region(slice).elements.get_runs(), blocks);
+    } else {
+      blocks.push_back(slice.segments.get_block());
+    }
+  }
+  if (!is_ordered) order_blocks(plan.layout->get_regions(), plan.field->type.size, blocks);
+  return create_segments(blocks);
 }
 
 }  // namespace
@@ -212,18 +232,24 @@ void LocalData::prepare_home_slice(const AccessPlan& plan, TileSlice& slice) {
 
 void LocalData::create_view_segments(AccessPlan& plan) {
   if (!plan.is_local) allocate_copies(plan);
+  plan.view_segments = list_view_segments(plan, nullptr);
+}
+
+HaloBuffer* LocalData::find_halo_buffer(AccessPlan& plan) {
+  if (plan.halo_buffer) return plan.halo_buffer.get();
+  std::size_t byte_count = 0;
+  for (const TileSlice& slice : plan.slices) byte_count += HaloBuffer::is_buffered(slice) ? slice.byte_count : 0;
+  if (byte_count == 0 || byte_count > max_halo_buffer_bytes) return nullptr;
   Blocks blocks;
-  bool is_ordered = true;
   for (const TileSlice& slice : plan.slices) {
-    is_ordered = is_ordered && plan.get_region(slice).ordinals.size() == 1;
-    if (slice.resource == slice.tile) {
+    if (HaloBuffer::is_buffered(slice))
       plan.field->append_blocks(slice.tile->index, plan.get_region(slice).elements.get_runs(), blocks);
-    } else {
-      blocks.push_back(slice.segments.get_block());
-    }
   }
-  if (!is_ordered) order_blocks(plan.layout->get_regions(), plan.field->type.size, blocks);
-  plan.view_segments = create_segments(blocks);
+  get_view_segments(plan);
+  HaloBuffer& buffer = *(plan.halo_buffer = std::make_unique<HaloBuffer>(byte_count));
+  buffer.sources = create_segments(blocks);
+  buffer.view.view_segments = list_view_segments(plan, buffer.bytes.data());
+  return &buffer;
 }
 
 PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& view) {

@@ -17,6 +17,8 @@
 
 namespace reprise {
 
+struct HaloBuffer;
+
 /// How one subset maps onto one field.
 struct AccessPlan : Pooled<AccessPlan> {
   /// The memory behind a local task's view. Built when a local task first reads or writes through the plan.
@@ -30,6 +32,7 @@ struct AccessPlan : Pooled<AccessPlan> {
   /// The remote slices in view order, so a remote halo needs no gathering.
   std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
   std::unique_ptr<PaddedView> padded_view;    ///< Replaces `view_segments` for a padded tile or an interior.
+  std::unique_ptr<HaloBuffer> halo_buffer;
   /// The elements of the view, for FiniteTaskCheck. Workers must not read an IndexSet, which may be packed.
   std::unique_ptr<std::vector<IndexRange>> checked_runs;
   // The plans of one subset form a list.
@@ -39,6 +42,22 @@ struct AccessPlan : Pooled<AccessPlan> {
   [[nodiscard]] const Region& get_region(const TileSlice& slice) const {
     return layout->get_regions()[&slice - slices.data()];
   }
+};
+
+/// A copy of the parts of local tiles that a task reads together with remote ones. The next writers of those tiles then
+/// follow the fill of the buffer instead of the task, and so do not wait for the task's messages.
+struct HaloBuffer {
+  /// Whether `slice`, of a plan with such a buffer, is read from it. A whole tile is usually the task's own.
+  static bool is_buffered(const TileSlice& slice) { return slice.resource == slice.tile && slice.elements != nullptr; }
+
+  explicit HaloBuffer(std::size_t byte_count) : bytes(byte_count) {}
+
+  std::vector<std::byte> bytes;
+  Segments sources;
+  GhostFill fill{sources, bytes.data()};
+  Resource resource;
+  TileSlice slice{.resource = &resource};
+  AccessPlan view;  ///< Has only `view_segments`, which replace those of the plan.
 };
 
 struct LocalField {
@@ -116,6 +135,8 @@ class LocalData {
   }
   /// The same for the plan of `view`. If its tile is remote, the first call allocates a copy with room for ghost cells.
   static PaddedView& get_padded_view(AccessPlan& plan, const TileView& view);
+  /// Returns null if `plan`, whose remote slices must have copies, has no bytes to buffer or too many.
+  static HaloBuffer* find_halo_buffer(AccessPlan& plan);
   /// Sets the segments of `slice`, whose home is this node, unless it has them.
   static void prepare_home_slice(const AccessPlan& plan, TileSlice& slice);
   /// Ascending ranges.

@@ -10,7 +10,7 @@ std::span<std::byte> get_block(std::span<std::byte> memory, std::size_t element_
 }  // namespace
 
 GhostFill::GhostFill(const PaddedView& view, const GhostCells& cells, std::size_t element_size, const Segments* sources)
-    : view_(view) {
+    : view_(&view) {
   const auto add_zeros = [&](IndexRange offsets) {
     const std::span<std::byte> block = get_block(view.memory, element_size, offsets);
     append_copy(zeros_, {block.data(), nullptr, std::ssize(block)});
@@ -37,7 +37,7 @@ GhostFill::GhostFill(const PaddedView& view, const GhostCells& cells, std::size_
 }
 
 void GhostFill::fill_ghost_cells() {
-  if (!has_zeroed_ || view_.has_writer.load(std::memory_order_relaxed)) {
+  if (!zeros_.empty() && (!has_zeroed_ || view_->has_writer.load(std::memory_order_relaxed))) {
     for (const StridedCopy& zeros : zeros_) zeros.copy_blocks();
     has_zeroed_ = true;
   }

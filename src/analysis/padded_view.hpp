@@ -17,12 +17,15 @@ class GhostFill {
   /// `sources` is the memory of `cells.sources`, or null to zero all ghost cells. Both it and `view` must outlive the
   /// calls of fill_ghost_cells().
   GhostFill(const PaddedView& view, const GhostCells& cells, std::size_t element_size, const Segments* sources);
+  /// For a HaloBuffer at `destination`.
+  GhostFill(const Segments& sources, std::byte* destination)
+      : gathered_sources_(&sources), gather_destination_(destination) {}
 
   /// The caller's operation must write the Resource of the ghost cells.
   void fill_ghost_cells();
 
  private:
-  const PaddedView& view_;
+  const PaddedView* view_ = nullptr;
   const Segments* gathered_sources_ = nullptr;  ///< Replaces `copies_` if the ghost cells are consecutive.
   std::byte* gather_destination_ = nullptr;
   std::vector<StridedCopy> copies_;

@@ -37,7 +37,7 @@ enum class OperationKind : std::uint8_t {
   receive,   ///< Overwrites `slice` with a message from `peer`.
   fold,      ///< Folds a message from `peer`, which may be this node, into `slice`.
   snapshot,  ///< Saves each segment of `slice` as one tile, from `slice->tile` on; a padded tile as a whole.
-  fill,      ///< Fills the ghost cells of the tile of `slice`.
+  fill,      ///< Fills the ghost cells of the tile of `slice`, or a HaloBuffer.
 };
 
 struct OperationPlan {

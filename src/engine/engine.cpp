@@ -66,6 +66,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
       collectives_(stream.layout, messenger_, executor_),
       divergence_detector_(stream.layout, stream.context.options.stall_report_interval, messenger_, executor_,
                            collectives_) {
+  check_latency(stream.context.clock->get_time());
   tracer_.invalidate_owners();
   stream_.diagnostics.get_recorder().record_share_change();
   stream_.block_until = [this](const std::function<bool()>& is_done) {
@@ -79,6 +80,15 @@ Engine::~Engine() {
   executor_.stop();
   replayer_.discard_all_recordings(tracer_);
   stream_.state.arena_cursor = stream_.state.arena_end = nullptr;
+}
+
+// Connections open on first use, and recordings keep the setting with which they were analyzed. So the first checks are
+// frequent.
+void Engine::check_latency(Duration now) {
+  const bool is_high = messenger_.measure_high_round_trip_time().has_value();
+  if (is_high) analyzer_.enable_halo_buffers();
+  next_latency_check_time_ = is_high ? Duration::max() : now + latency_check_interval_;
+  latency_check_interval_ = std::min<Duration>(latency_check_interval_ * 5 / 4, std::chrono::milliseconds(250));
 }
 
 void Engine::release_fragment(const Tracer::Occurrence& occurrence) {

@@ -35,6 +35,7 @@ class Engine {
   void on_tick(Duration now, Duration idle_duration) {
     divergence_detector_.on_tick(now, idle_duration);
     schedule_coordinator_.on_tick();
+    if (now >= next_latency_check_time_) check_latency(now);
   }
   /// Call it before the run's last collective.
   void close_schedule_coordinator() { schedule_coordinator_.close(); }
@@ -62,6 +63,8 @@ class Engine {
   bool are_outputs_published();
 
  private:
+  /// Enables the halo buffers once the latency is known to be high.
+  void check_latency(Duration now);
   [[gnu::noinline]] void release_operations(const Tracer::Occurrence& occurrence);
   [[gnu::noinline]] void start_output_confirmation();
   /// Releases operations that belong to no launch, at the position before the latest boundary.
@@ -82,6 +85,8 @@ class Engine {
       collectives_};
   DivergenceDetector divergence_detector_;
   ScheduleCoordinator schedule_coordinator_{stream_.context.options, executor_, messenger_, get_control_tree()};
+  Duration next_latency_check_time_{};
+  Duration latency_check_interval_ = std::chrono::milliseconds(1);
   std::uint64_t open_confirmation_count_ = 0;
   std::uint64_t output_task_count_ = 0;  ///< On all nodes. A predicate may skip a task, so the stream does not tell.
 };

@@ -8,6 +8,7 @@ set_target_properties(task_fault_program point_fault_program PROPERTIES
 reprise_add_test(task_fault_test SOURCES task_fault_test.cpp DEPENDS reprise_cli task_fault_program point_fault_program)
 reprise_add_test(task_watchdog_test SOURCES task_watchdog_test.cpp)
 reprise_add_test(execution_test SOURCES float_environment_test.cpp transfer_test.cpp reduction_pattern_test.cpp
+                 halo_buffer_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)
 reprise_add_test(compiled_schedule_test SOURCES compiled_schedule_test.cpp schedule_selector_test.cpp cpu_spreader_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)
