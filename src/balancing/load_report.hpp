@@ -40,6 +40,7 @@ struct NodeTotals {
   float overhead_seconds = 0;  ///< Neither idle nor in a task, summed over the workers.
   float message_seconds = 0;   ///< The part of that which is spent on messages.
   float busy_seconds = 0;      ///< Not idle, summed over the workers.
+  float round_trip_seconds = 0;  ///< The mean over its frames; 0 unless the network has a high latency.
 };
 
 struct NodeLoad : NodeTotals {

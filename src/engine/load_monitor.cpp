@@ -125,6 +125,7 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
   NodeLoad load{{stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
                  convert_to_seconds(message_time), convert_to_seconds(busy_time)},
                 take_tile_loads(request, old_sample_count)};
+  load.round_trip_seconds = convert_to_seconds(engine_.get_messenger().take_mean_round_trip_time(*stream_.context.clock));
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

@@ -75,6 +75,7 @@ enum class Control : std::uint8_t {
   stop_candidate,
   stop_decision,
   schedule_choice,
+  timestamp,
   count
 };
 

@@ -74,6 +74,12 @@ double Messenger::take_transfer_share() {
   return reduction_count == 0 ? 1 : transfer_count / (transfer_count + reduction_count);
 }
 
+Duration Messenger::take_mean_round_trip_time(Clock& clock) {
+  if (round_trip_meter_) return round_trip_meter_->take_mean_time();
+  if (measure_high_round_trip_time()) outbox_.set_round_trip_meter(round_trip_meter_.emplace(clock));
+  return {};
+}
+
 void Messenger::send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Deadline deadline) {
   record_message(EventKind::message_sent, destination, key, payload->size());
   CreditWindow& credit = get_peer(destination).credit;
@@ -224,6 +230,8 @@ void Messenger::receive_relayed_frame(std::string_view payload) {
 
 void Messenger::receive_control(std::uint32_t source, Control type, std::string_view payload) {
   if (type == Control::mark) return_credit(source, parse_payload<StreamMark>(payload).position);
+  if (type == Control::timestamp && round_trip_meter_)
+    round_trip_meter_->receive_timestamp(source, parse_payload<RoundTripMeter::Timestamp>(payload));
   if (type == Control::relay) receive_relayed_frame(payload);
   if (type == Control::credit_request) {
     std::uint64_t& request = peers_[source]->requested_position;

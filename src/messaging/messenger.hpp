@@ -84,6 +84,8 @@ class Messenger {
     const Duration time = transport_.measure_round_trip_time();
     return time >= std::chrono::microseconds(100) ? std::optional(time) : std::nullopt;
   }
+  /// The mean of the RoundTripMeter since the last call. It is zero until a call has found a high round trip time.
+  Duration take_mean_round_trip_time(Clock& clock);
 
   BufferPool& get_buffer_pool() { return pool_; }
   Outbox& get_outbox() { return outbox_; }
@@ -159,6 +161,7 @@ class Messenger {
   BufferPool pool_;  ///< Before the members that hold its buffers.
   MessageMatcher matcher_{layout_, pool_};
   Outbox outbox_{transport_, layout_, profiler_};
+  std::optional<RoundTripMeter> round_trip_meter_;
   Transport::FrameHandler frame_handler_;
   std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
   std::vector<std::unique_ptr<Peer>> peers_;

@@ -154,6 +154,11 @@ void Outbox::send_frame(Channel& channel) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
   append_mark_if_due(channel);
   if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
+    if (round_trip_meter_ != nullptr && !channel.is_shared) {
+      const RoundTripMeter::Timestamp timestamp = round_trip_meter_->create_timestamp(channel.frame.peer);
+      constexpr std::size_t size = sizeof timestamp;
+      detail::store_value(channel.append_header({get_control_key(Control::timestamp), size}, size), timestamp);
+    }
     transport_.send(channel.frame.peer, channel.get_buffered_bytes());
   } else {
     seal_buffer(channel);

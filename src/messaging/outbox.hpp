@@ -9,6 +9,7 @@
 
 #include "diagnostics/profiler.hpp"
 #include "messaging/message.hpp"
+#include "messaging/round_trip_meter.hpp"
 #include "network/transport.hpp"
 
 namespace reprise {
@@ -48,6 +49,8 @@ class Outbox {
   /// The next frame to `peer` carries the mark. Otherwise every 16th does.
   void request_mark(std::uint32_t peer) { get_channel(peer).frames_until_mark = 0; }
   void set_mark(StreamMark mark) { mark_ = mark; }
+  /// From now on, each frame for a socket ends with a timestamp of `meter`.
+  void set_round_trip_meter(RoundTripMeter& meter) { round_trip_meter_ = &meter; }
   [[nodiscard]] StreamMark get_mark() const { return mark_; }
 
   /// Sends each pending frame for which `should_send(const PendingFrame&)` returns true. Returns whether there was one.
@@ -133,6 +136,7 @@ class Outbox {
   NodeLayout layout_;
   Profiler* profiler_;
   TransferHandler* transfer_handler_ = nullptr;
+  RoundTripMeter* round_trip_meter_ = nullptr;
   StreamMark mark_;
   std::vector<std::unique_ptr<Channel>> channels_;  ///< By node index.
   std::vector<Channel*> pending_channels_;
