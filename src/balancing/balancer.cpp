@@ -215,13 +215,44 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   utilization_.add_sample(utilization, std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
   const double wait_share = get_wait_share(utilization_.get_value());
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
-  const CostModel& cost_model = model_.update_cost_model(homes, wait_share);
+  const std::vector<std::uint32_t> real_homes = homes;
+  CostModel cost_model = model_.update_cost_model(homes, wait_share);
+  static const std::size_t k = std::getenv("X_K") ? std::atoi(std::getenv("X_K")) : 0;
+  static const int rank = std::getenv("X_RANK") ? std::atoi(std::getenv("X_RANK")) : 0;
+  static std::vector<std::uint32_t> selected;
+  static std::vector<double> rtt(merged.nodes.size()), counts(merged.nodes.size());
+  static double total = 0;
+  total += merged.elapsed_seconds;
+  for (const NodeLoad& node : window.nodes) if (node.round_trip_seconds > 0) { rtt[node.node] += node.round_trip_seconds; ++counts[node.node]; }
+  bool is_forced = false;
+  double work = 0;
+  for (const PhaseTimes& times : cost_model.work) work += sum_phases(times);
+  if (std::getenv("X_LOG")) std::fprintf(stderr, "X t %.2f positions/s %.0f busy cores %.1f wait %.2f\n", total, merged.position_count / merged.elapsed_seconds, work / model_.get_elapsed_seconds(), wait_share);
+  if (k != 0 && selected.empty()) {
+    if (total < 1.5) return {};
+    std::vector<double> means;
+    for (std::size_t n = 0; n < rtt.size(); ++n) means.push_back(rtt[n] = counts[n] > 0 ? rtt[n] / counts[n] : 0.02);
+    std::ranges::sort(means);
+    selected.resize(rtt.size());
+    std::iota(selected.begin(), selected.end(), 0);
+    std::ranges::stable_sort(selected, {}, [&](std::uint32_t n) { return rank == 3 ? 0 : (rank != 2 ? rtt[n] / means[means.size() / 2] : 0) + (rank != 1 ? cost_model.nodes[n].slowness : 0); });
+    for (std::uint32_t n : selected) std::fprintf(stderr, "X node %u rtt %.2f slowness %.2f\n", n, rtt[n] * 1e3, cost_model.nodes[n].slowness);
+    selected.resize(k);
+    is_forced = true;
+  }
+  if (!selected.empty()) {
+    std::vector<CostModel::Node> nodes;
+    for (std::uint32_t n : selected) nodes.push_back(cost_model.nodes[n]);
+    cost_model.nodes = nodes;
+    for (std::uint32_t& home : homes) { const auto it = std::ranges::find(selected, home); home = it != selected.end() ? it - selected.begin() : home % k; }
+  }
 
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
       current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
-  const Assignment planned = plan_assignment(current, wait_share, tile_map.get_version() == 0);
-  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
+  Assignment planned = is_forced ? partition_graph(current) : plan_assignment(current, wait_share, tile_map.get_version() == 0);
+  if (is_forced) diffuse_load(planned, wait_share);
+  if (!is_forced && !trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
                                 get_noise_seconds(wait_share), task_uncertainty_seconds * model_.get_worker_task_rate(),
                                 static_cast<double>(merged.position_count), get_migration_size(current, planned),
                                 field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
@@ -231,8 +262,9 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   std::vector<TileMove> moves;
   for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
     const TileId tile = model_.get_tile(vertex);
-    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
-                        planned.get_homes()[vertex]};
+    const TileMove move{get_tile_index(tile), get_tile_count(tile), real_homes[vertex],
+                        selected.empty() ? planned.get_homes()[vertex] : selected[planned.get_homes()[vertex]]};
+    if (vertex == cost_model.pinned_vertex) continue;
     if (move.source != move.destination) moves.push_back(move);
   }
   return moves;

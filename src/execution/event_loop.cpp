@@ -112,9 +112,19 @@ void EventLoop::poll_between_batches() {
   if (messenger_.needs_socket_polls()) next_poll_time_ = now_ + busy_socket_poll_interval;
 }
 
+static bool x_is_holding = false;
 void EventLoop::flush_complete_frames() {
-  // The rounds do not know that a send may wait for a compiled fragment, which may need the peer's answer to the frame.
+  x_is_holding = false;
   const bool has_sent = messenger_.get_outbox().flush_if([this](const PendingFrame& frame) {
+    if (x_policy == 3 && !frame.deadline.is_immediate() && scheduler_.has_ready_task(frame.deadline.round + 1)) return false;
+    if (x_policy == 1) {
+      Duration& start = flush_times_[frame.peer];
+      if (start == Duration()) start = now_;
+      const bool is_due = frame.deadline.is_immediate() || !schedule_.should_hold(frame) || (now_ - start > 4ms && !scheduler_.has_event());
+      if (is_due) start = {};
+      x_is_holding |= !is_due;
+      return is_due;
+    }
     const bool is_due = frame.deadline.is_immediate() || scheduler_.has_compiled_fragments() ||
                         (frame_interval_ && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
                         !schedule_.should_hold(frame);
@@ -162,6 +172,7 @@ void EventLoop::wait_for_event() {
     if (idle_duration >= max_borrow_duration) outbox.copy_borrowed_payloads();
     timeout = std::min(timeout, max_borrow_duration);
   }
+  if (x_is_holding) timeout = 2ms;
   if (!scheduler_.announce_sleep()) return;
   const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
   scheduler_.announce_wakeup();
@@ -188,6 +199,18 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
+  if (static const char* policies = std::getenv("X_POLICIES"); policies) {
+    static FILE* file = std::fopen(std::getenv("X_WINLOG"), "a");
+    static std::uint64_t last = 0;
+    const std::uint64_t ms = std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch()).count();
+    if (ms / 400 != last) {
+      last = ms / 400;
+      std::uint64_t h = last * 0x9e3779b97f4a7c15; h ^= h >> 29; h *= 0xbf58476d1ce4e5b9; h ^= h >> 32;
+      x_policy = policies[h % std::strlen(policies)] - '0';
+      std::fprintf(file, "%lu %d %lu\n", ms, x_policy, scheduler_.is_drained() ? 0 : get_oldest_position());
+      std::fflush(file);
+    }
+  }
   if (options_.worker_count > 1 && now_ >= next_round_trip_measurement_time_) {
     next_round_trip_measurement_time_ = now_ + round_trip_measurement_interval;
     frame_interval_ = messenger_.measure_high_round_trip_time();

@@ -82,7 +82,7 @@ class EventLoop final : public ExecutionState {
     messenger_.poll(Duration::zero());
   }
   /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
-  void flush_before_return() { schedule_.has_slack() ? messenger_.flush_immediate_frames() : messenger_.flush(); }
+  void flush_before_return() { x_policy == 2 || schedule_.has_slack() ? messenger_.flush_immediate_frames() : messenger_.flush(); }
 
   /// From now until end_release(), `position` counts as unfinished.
   void begin_release(std::uint64_t position) { releasing_position_ = position; }

@@ -47,6 +47,8 @@ class TransferHandler {
   virtual void finish_transfer(std::uint64_t operation) = 0;
 };
 
+inline int x_policy = 0;
+
 /// A boundary of the stream, and the digest of everything before it.
 struct StreamMark {
   std::uint64_t position = 0;
