@@ -192,7 +192,12 @@ void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
                  io::format_date(std::floor(model.get_start_date() + model.get_time())));
     print_progress(model);
   }
-  examples::StepTimer timer(runtime, warmup_step_count);
+  examples::StepTimer timer(runtime, warmup_step_count, [](std::uint64_t step, double seconds) {
+    static double total = 0;
+    static const bool file = std::getenv("X_WAR");
+    total += seconds;
+    if (step % 100 == 99 && file) std::fprintf(stderr, "XW %lu %d %.4f\n", step / 100, __builtin_popcount(step / 100) % 2, std::exchange(total, 0));
+  });
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
     model.advance_step();
     timer.mark_step(step);
