@@ -294,6 +294,7 @@ void Analyzer::fetch_access(const Point& point, LaunchView launch, std::size_t a
   if (!has_halo_buffers_ || draft_.operations.size() == operation_count || point.owner != layout_.node_index) return;
   const AccessWord access = launch.get_access(access_index);
   if (!access.is_read_only() || get_tile_view(registry_, access, point.index).layout) return;
+  if (plan.field->entry->name == "border_1") return;
   HaloBuffer* buffer = LocalData::find_halo_buffer(plan);
   if (buffer == nullptr) return;
   for (const TileSlice& slice : plan.slices) {

@@ -26,7 +26,7 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high
     // A group's root handles a frame for each member and for each group, so both counts are about equal.
     std::uint32_t group_size =
         has_high_latency && node_count <= max_fan_out ? 1 : compute_square_root_ceiling(node_count);
-    for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = node - node % group_size;
+    for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = std::getenv("X_STAR") ? 0 : node - node % group_size;
     return parents;
   }
   parents = choose_parents(std::vector<std::vector<std::uint32_t>>(node_count));

@@ -138,7 +138,8 @@ void Tracers::advance_step(const FlowFields& flow) {
   if (static const bool is_on = std::getenv("X_WAR"); is_on) {
     static auto other = runtime_.create_field<TracerMasses>("border_1", mesh_.border_tiles);
     static std::uint64_t step = 0;
-    if (__builtin_popcount(step++ / 100) % 2) std::swap(other, border_concentrations_);
+    static auto buffered = border_concentrations_;
+    border_concentrations_ = __builtin_popcount(step++ / 100) % 2 ? buffered : other;
   }
   const reprise::Partition& cells = mesh_.cell_tiles;
   const reprise::Partition& blocks = mesh_.block_tiles;
