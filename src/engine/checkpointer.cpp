@@ -4,6 +4,8 @@
 
 #include "files/server_link.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 
 Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange)
@@ -18,6 +20,7 @@ Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resume
 void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
+    time_log::log_event("acknowledged", *unacknowledged_position_);
     unacknowledged_position_.reset();
     if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
     if (should_stop_ && stream_.context.supervisor) {
@@ -68,6 +71,7 @@ void Checkpointer::wait_until_idle() {
 }
 
 void Checkpointer::finish_run(CheckpointMetadata metadata) {
+  time_log::log_event("finish", stream_.position);
   // If one node stopped while the others finished, they would wait for it forever.
   engine_.get_executor().run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
   const bool is_enabled = service_ != nullptr && service_->prepare_final_checkpoint();
@@ -104,6 +108,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
   const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
+  time_log::log_event("checkpoint", position);
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
   engine_.release_snapshots();
@@ -134,6 +139,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {
+    time_log::log_event("snapshot_fence", position);
     stream_.confirm_outputs(position);
     service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(std::move(*metadata)) : std::string());
   };

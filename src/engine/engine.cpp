@@ -2,6 +2,8 @@
 
 #include "stream/combination.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 namespace {
 
@@ -69,6 +71,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
   check_latency(stream.context.clock->get_time());
   // A relay whose own tasks have finished may block in the program, on a node that is waiting for the relayed frame.
   if (stream.context.options.are_launches_synchronous) messenger_.get_outbox().disable_relays();
+  time_log::log_event("engine", stream_.layout.node_index);
   tracer_.invalidate_owners();
   stream_.diagnostics.get_recorder().record_share_change();
   stream_.block_until = [this](const std::function<bool()>& is_done) {
@@ -78,6 +81,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
 }
 
 Engine::~Engine() {
+  time_log::log_event("engine_end");
   stream_.block_until = nullptr;
   executor_.stop();
   replayer_.discard_all_recordings(tracer_);
@@ -138,6 +142,7 @@ void Engine::start_output_confirmation() {
     OutputService* outputs = stream_.context.outputs.get();
     return std::string(view_bytes(outputs != nullptr ? outputs->count_staged_tasks(end) : 0));
   };
+  time_log::log_event("output", stream_.position);
   ++open_confirmation_count_;
   collectives_.start(mark_, {.purpose = Collectives::Purpose::output,
                              .is_fence = true,

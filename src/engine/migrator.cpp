@@ -1,5 +1,7 @@
 #include "engine/migrator.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 namespace {
 
@@ -39,6 +41,7 @@ void Migrator::close() {
 void Migrator::start_migration() {
   const auto moves = detail::decode_result<std::vector<TileMove>>(barrier_.take_proposal());
   ++open_count_;
+  time_log::log_event("migration", moves.size());
   Clock& clock = *stream_.context.clock;
   const Duration start_time = clock.get_time();
   ShareChange change = engine_.apply_moves(moves);
@@ -73,6 +76,7 @@ void Migrator::start_migration() {
 
 void Migrator::finish_migration(const MigrationRecord& record) {
   --open_count_;
+  time_log::log_event("migration_end", record.tile_count);
   MigrationTotals& totals = stream_.report.migrations;
   ++totals.count;
   totals.tile_count += record.tile_count;

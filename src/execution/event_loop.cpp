@@ -1,5 +1,7 @@
 #include "execution/event_loop.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 namespace {
 
@@ -161,6 +163,9 @@ void EventLoop::serve_network(bool may_block) {
 
 void EventLoop::wait_for_event() {
   flush_complete_frames();
+  const time_log::Scope scope{scheduler_.is_drained() ? time_log::value_wait
+                              : scheduler_.get_operation(scheduler_.get_first_pending()).plan->kind == OperationKind::receive
+                                  ? time_log::halo_wait : time_log::other_wait};
   // Another worker wakes this thread only when it finishes the oldest operation.
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
   const Duration idle_start_time = std::max(last_run_time_, last_frame_time_);
@@ -203,6 +208,7 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
+  time_log::log_sample(scheduler_.is_drained() ? 0 : scheduler_.get_oldest_position());
   if (options_.worker_count > 1 && now_ >= next_round_trip_measurement_time_) {
     next_round_trip_measurement_time_ = now_ + round_trip_measurement_interval;
     frame_interval_ = messenger_.measure_high_round_trip_time();

@@ -6,6 +6,8 @@
 #include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 namespace {
 
@@ -255,6 +257,7 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
   const bool is_sampled =
       operation.plan->kind == OperationKind::task && --worker.scratch.sample_countdown == 0 && sampler_;
+  const time_log::Scope scope{operation.plan->kind == OperationKind::snapshot ? time_log::snapshot : time_log::task};
   if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {

@@ -17,6 +17,8 @@
 #include "runtime/forked_child.hpp"
 #include "runtime/frontend.hpp"
 
+#include "platform/time_log.hpp"
+
 namespace reprise {
 namespace {
 
@@ -96,7 +98,7 @@ void record_step(detail::Frontend& frontend, std::int64_t step, std::int64_t ste
 
 }  // namespace
 
-Runtime::Runtime() : Runtime((files::report_base_directory(), pin_base_directory(), create_process_context())) {
+Runtime::Runtime() : Runtime((time_log::log_event("runtime"), files::report_base_directory(), pin_base_directory(), create_process_context())) {
   if (frontend_->context.supervisor) return;  // The agent reports an exit before the end of the runtime.
   [[maybe_unused]] static const int registration = on_exit(finish_at_exit, nullptr);
   unsupervised_frontend = frontend_.get();
@@ -128,6 +130,7 @@ Runtime::~Runtime() {
 
 void Runtime::finish() {
   if (!is_forked_child()) frontend_->finish();
+  time_log::log_event("finished");
 }
 
 namespace {
@@ -261,6 +264,7 @@ bool Runtime::exchange_loop_state(detail::LoopState& state) {
 }
 
 void Runtime::report_progress(std::int64_t step, std::int64_t step_count, CallSite site) {
+  if (step == 1 || step == 41 || step == step_count || step % 500 == 0) time_log::log_event("step", step);
   frontend_->check_usable();
   if (step < 0 || step_count < 0) {
     throw Error(fmt::format("report_progress at {}:{}: step {} and step_count {} must be at least 0", site.file,
