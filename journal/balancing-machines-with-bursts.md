@@ -96,4 +96,6 @@ lifted the limit of c157696d too. The skew limiter's rounds are now fences for 1
 | And rounds of 20 ms instead of 32, shorter windows, and a refill within 0.7 s | 58.1, 61.8, 65.5 | 0.72, 0.73, 0.74 | 0.13 s |
 
 The ratio of the medians is 0.71, so H8 is narrowly missed. The first 3 s run at half the rate, since fences need two migrations, and each change costs about 0.5 s at a third.
+
+With the former balancer and this fence, 2397dc72 gave 0.76 (0.72-0.78) in three pairs of 2,000 steps, which meet H8. Those runs last about 30 s, so their first 3 s weigh less.
 The storm ran 16.7, 17.0 and 17.2 with fences and 17.3, 16.8 and 16.8 without; `hot-tiles` 48.5, 48.7 and 49.1 against 48.8, 49.5 and 48.6.

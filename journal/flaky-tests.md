@@ -93,3 +93,9 @@ The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on
 
 It failed once under load, with one repeated line. By reading: the kill came between a write and its record, and the resume could not check that write, since the log had
 been renamed. The resume now finds the file by its inode in the same directory. `PrintRecord.FindsAnInterruptedWriteInARotatedLog` has that state without a race.
+
+## SeparateDisksTest.AFileOfTheLostMachineIsNotNeeded... (open)
+
+It failed once in four full runs, with AddressSanitizer and other work on the machine: the successor stopped at `logs/log`, the last file that rank 0 had replaced. By reading,
+`OriginalSizes::verify_size` publishes its note and returns at once, and the kill came before that note had reached another agent. The stop is safe, but needless.
+The fix is for the `open` to wait until a successor has the note. The test is unchanged.
