@@ -146,7 +146,7 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
       }
     });
   });
-  coherence.invalidations = draft_.coherence.invalidations;
+  coherence.set_invalidations(draft_.coherence.invalidations);
 }
 
 std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field,
@@ -602,8 +602,8 @@ bool Analyzer::use_copy(Copy& copy) {
   if (is_overwritten(*copy.slice, std::exchange(copy_uses_[copy.analyzer_index].write_count, write_count)))
     return false;
   if (!is_first_use) return true;
-  draft_.coherence.preconditions.push_back({&copy, copy.is_valid});
-  return copy.is_valid;
+  draft_.coherence.preconditions.push_back({&copy, copy.is_valid()});
+  return copy.is_valid();
 }
 
 }  // namespace reprise

@@ -51,16 +51,16 @@ void order_blocks(std::span<const Region> regions, std::size_t element_size, Blo
 }
 
 bool has_valid_copy(const TileSlice& slice) {
-  return slice.copies && std::ranges::any_of(*slice.copies, [](const auto& entry) { return entry.second.is_valid; });
+  return slice.copies && std::ranges::any_of(*slice.copies, [](const auto& entry) { return entry.second.is_valid(); });
 }
 
 void invalidate_held_copies(const TileSlice& slice, const absl::flat_hash_set<std::uint32_t>& holders) {
   if (!has_valid_copy(slice)) return;
   std::vector<Copy*> kept_copies;
   for (auto& [holder, copy] : *slice.copies) {
-    if (copy.is_valid && !holders.contains(holder)) kept_copies.push_back(&copy);
+    if (copy.is_valid() && !holders.contains(holder)) kept_copies.push_back(&copy);
   }
-  slice.tile->valid_copies.remove_slice(slice);
+  slice.tile->copy_list.remove_slice(slice);
   for (Copy* copy : kept_copies) copy->validate();
 }
 
@@ -214,6 +214,8 @@ Copy& LocalData::get_copy(TileSlice& slice, std::uint32_t holder) {
   if (!slice.copies) slice.copies = std::make_unique<std::map<std::uint32_t, Copy>>();
   Copy& copy = (*slice.copies)[holder];
   if (std::exchange(copy.slice, &slice) != nullptr) return copy;
+  copy.bits = &validity_bits_;
+  copy.bit = validity_bits_.allocate_bit();
   const bool is_remote = slice.tile->home != layout_.node_index;
   if (is_remote) slice.resource = &copy;
   if (Tile& tile = *slice.tile; !std::exchange(tile.has_remote_copies, true)) {
@@ -280,7 +282,11 @@ void LocalData::remove_plan(LocalField& field, std::uint32_t subset_key, Removed
   (plan.previous != nullptr ? plan.previous->next : first_plans_[subset_key]) = plan.next;
   if (plan.next != nullptr) plan.next->previous = plan.previous;
   for (const TileSlice& slice : plan.slices) {
-    if (has_valid_copy(slice)) slice.tile->valid_copies.remove_slice(slice);
+    if (!slice.copies) continue;
+    for (const auto& [holder, copy] : *slice.copies) {
+      if (copy.is_listed) slice.tile->copy_list.remove_slice(slice);
+      validity_bits_.free_bit(copy.bit);
+    }
   }
 }
 

@@ -152,6 +152,7 @@ class LocalData {
   /// Increases whenever a tile becomes watched, which makes the invalidations of the recordings that write it
   /// incomplete.
   [[nodiscard]] std::uint64_t get_watch_version() const { return watch_version_; }
+  ValidityBits& get_validity_bits() { return validity_bits_; }
 
   /// Forgets retired keys. The result owns their memory, and must outlive the operations in flight.
   std::shared_ptr<void> remove_keys(const RetiredKeys& keys);
@@ -187,6 +188,7 @@ class LocalData {
   std::size_t partition_count_limit_ = 0;  ///< Unused partitions are removed when there are more.
   absl::flat_hash_map<std::uint32_t, std::vector<IndexRange>> local_tile_ranges_;  ///< By tile count.
   std::uint64_t watch_version_ = 0;
+  ValidityBits validity_bits_;
   std::uint32_t share_version_ = 0;  ///< The number of migrations that have changed this node's share.
   absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> local_tiles_;  ///< By tile count; ascending.
   absl::flat_hash_set<std::uint64_t> remote_placements_;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/coherence.hpp"
 #include "analysis/dependence_graph.hpp"
 #include "analysis/local_data.hpp"
 
@@ -114,44 +115,6 @@ struct OperationPlan {
   }
 };
 
-/// What a fragment requires of the copies, and does to them.
-struct Coherence {
-  struct Precondition {
-    const Copy* copy;
-    bool is_valid;
-  };
-  struct Invalidation {
-    Tile* tile;
-    const Region* elements;
-    std::uint32_t position_offset;
-  };
-  struct WrittenRange {
-    const LocalField* field;
-    IndexRange elements;
-  };
-  std::vector<Precondition> preconditions;
-  std::vector<Invalidation> invalidations;  ///< Every write to a tile that was watched at `watch_version`.
-  std::vector<Copy*> valid_copies;          ///< Valid on exit.
-  /// Bounds of what the fragment writes on any node. Empty on a single node without ghost cells.
-  absl::InlinedVector<WrittenRange, 1> written_ranges;
-  std::uint64_t watch_version = 0;
-
-  /// Whether no tile that the fragment may write has become watched since `watch_version`.
-  [[nodiscard]] bool has_all_invalidations() const {
-    return std::ranges::none_of(written_ranges, [this](const WrittenRange& written) {
-      return written.field->is_newly_watched(written.elements, watch_version);
-    });
-  }
-  [[nodiscard]] bool is_satisfied() const {
-    return std::all_of(preconditions.begin(), preconditions.end(),
-                       [](const Precondition& condition) { return condition.copy->is_valid == condition.is_valid; });
-  }
-  void apply_exit() const {
-    for (const Invalidation& write : invalidations) write.tile->valid_copies.invalidate_copies(write.elements);
-    for (Copy* copy : valid_copies) copy->validate();
-  }
-};
-
 struct WorkerSchedule;
 
 struct Recording {
@@ -167,14 +130,13 @@ struct Recording {
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
   std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
   std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
-  std::uint64_t exit_index = 0;      ///< Of its last entry in the ExitLog.
   // The ScheduleCompiler caches these.
   std::optional<bool> is_compilable;
   std::uint32_t record_count = 0;  ///< The launch records up to that of the last task.
   std::size_t schedule_bytes = 0;
   std::vector<std::shared_ptr<const WorkerSchedule>> worker_schedules;
 
-  /// Approximate heap size, leaving out the invalidations, which can grow later.
+  /// Approximate heap size, leaving out the invalidations and the masks, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {
     return sizeof(Recording) + schedule_bytes + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
            views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +

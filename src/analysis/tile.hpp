@@ -9,6 +9,7 @@
 
 #include "analysis/history.hpp"
 #include "analysis/segments.hpp"
+#include "analysis/validity_bits.hpp"
 
 namespace reprise {
 
@@ -19,23 +20,37 @@ struct TileSlice;
 /// stream alone, so they always agree on whether a transfer is due.
 struct Copy : Resource {
   const TileSlice* slice = nullptr;
-  bool is_valid = false;
+  ValidityBits* bits = nullptr;
+  std::uint32_t bit = 0;  ///< The index of its validity in `bits`.
   std::uint32_t analyzer_index = 0;
+  bool is_listed = false;  ///< In the CopyList of its tile.
 
-  void validate();
+  [[nodiscard]] bool is_valid() const {
+    return (bits->get_word(ValidityBits::get_word_index(bit)) & ValidityBits::get_mask(bit)) != 0;
+  }
+  void add_to_list();
+  void validate() {
+    add_to_list();
+    bits->get_word(ValidityBits::get_word_index(bit)) |= ValidityBits::get_mask(bit);
+  }
 };
 
-/// The valid copies of one tile.
-class ValidCopies {
+/// The copies of one tile that may be valid: all valid ones, and those that CoherenceMasks switch on and off.
+class CopyList {
  public:
   void add_copy(Copy& copy) { unindexed_.push_back(&copy); }
   /// Invalidates and removes the copies that overlap `written_elements`.
   void invalidate_copies(const Region* written_elements);
   /// Invalidates and removes the copies of `slice`.
   void remove_slice(const TileSlice& slice);
+  /// Returns the copies that overlap `written_elements`.
+  std::vector<Copy*> find_copies(const Region* written_elements);
 
  private:
   void index_copies();
+  /// Removes the copies that overlap `written_elements`, and passes each to `visit`.
+  template <class Visitor>
+  void take_copies(const Region* written_elements, const Visitor& visit);
 
   std::vector<Copy*> unindexed_;
   /// Exists once a part of the tile was written or removed while it had many copies.
@@ -55,7 +70,7 @@ struct Tile : Resource {
   bool is_in_written_tiles = false;  ///< Of the Analyzer's draft.
   std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
   std::uint64_t write_end_position = 0;  ///< Follows the last released write that a RoundSchedule has seen.
-  ValidCopies valid_copies;
+  CopyList copy_list;
   std::unique_ptr<Resource> ghost_cells;   ///< On the home, once a task has used them.
   std::unique_ptr<TileSlice> whole_slice;  ///< See TransferJoiner.
 };
@@ -73,8 +88,10 @@ struct TileSlice {
   [[nodiscard]] const Region* get_used_elements() const { return resource == tile ? elements : nullptr; }
 };
 
-inline void Copy::validate() {
-  if (!std::exchange(is_valid, true)) slice->tile->valid_copies.add_copy(*this);
+inline void Copy::add_to_list() {
+  if (std::exchange(is_listed, true)) return;
+  slice->tile->copy_list.add_copy(*this);
+  bits->increment_list_version();
 }
 
 }  // namespace reprise

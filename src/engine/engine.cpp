@@ -169,7 +169,6 @@ void Engine::send_to_children(Control type, std::string_view payload) {
 
 void Engine::remove_keys(const RetiredKeys& keys) {
   replayer_.leave_trace();
-  replayer_.update_copies();
   executor_.call_when_retired([memory = local_data_.remove_keys(keys)] {}, keys.bytes / stream_.layout.node_count);
 }
 
@@ -195,7 +194,6 @@ void Engine::release_snapshots() {
 }
 
 ShareChange Engine::apply_moves(std::span<const TileMove> moves) {
-  replayer_.update_copies();
   for (const Handle handle : stream_.registry.list_live_fields())
     local_data_.get_field(stream_.registry.find_field_key(handle));
   stream_.tile_map.apply_moves(moves);

@@ -1,7 +1,6 @@
 #include "tracing/replayer.hpp"
 
 #include <algorithm>
-#include <tuple>
 
 namespace reprise {
 namespace {
@@ -20,7 +19,7 @@ constexpr std::uint64_t min_compilable_count = 4;
 
 Recording* Replayer::find_recording(Fragment& fragment) {
   for (auto recording = fragment.compiled.begin(); recording != fragment.compiled.end(); ++recording) {
-    if (!(*recording)->coherence.is_satisfied()) continue;
+    if (!(*recording)->coherence.is_satisfied(local_data_.get_validity_bits())) continue;
     std::rotate(fragment.compiled.begin(), recording, recording + 1);
     return fragment.compiled.front().get();
   }
@@ -54,16 +53,6 @@ Recording* Replayer::analyze_fragment(Fragment& fragment) {
   return fragment.compiled.insert(fragment.compiled.begin(), std::move(recording))->get();
 }
 
-std::pair<Recording*, bool> Replayer::choose_recording(Fragment& fragment) {
-  exits_.update_copies();
-  Recording* recording = find_recording(fragment);
-  const bool is_replayed = recording != nullptr && update_invalidations(fragment, *recording);
-  if (recording == nullptr) recording = analyze_fragment(fragment);
-  recording->coherence.apply_exit();
-  is_replayed ? exits_.add_exit(fragment, *recording) : exits_.clear();
-  return {recording, is_replayed};
-}
-
 const WorkerSchedule* Replayer::find_worker_schedule(Recording& recording, bool is_replayed) {
   const Recording* previous = std::exchange(compiled_recording_, nullptr);
   if (first_operation_ != compiled_operation_end_) previous = nullptr;
@@ -93,9 +82,14 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
       trace_links_ = links;
     }
   }
-  Release release{.is_replayed = true};
-  Recording* recording = exits_.continue_cycle(*occurrence.fragment);
-  if (recording == nullptr) std::tie(recording, release.is_replayed) = choose_recording(*occurrence.fragment);
+  Recording* recording = find_recording(*occurrence.fragment);
+  Release release{.is_replayed = recording != nullptr && update_invalidations(*occurrence.fragment, *recording)};
+  if (recording == nullptr) recording = analyze_fragment(*occurrence.fragment);
+  ValidityBits& bits = local_data_.get_validity_bits();
+  // Only among compiled fragments is this the last work for each tile.
+  if (compiled_recording_ != nullptr && release.is_replayed && !recording->coherence.has_current_masks(bits))
+    recording->coherence.compile_masks(bits);
+  recording->coherence.apply_exit(bits);
   release.recording = recording_ = recording;
   first_operation_ = first_operation;
   if (recording->operations.empty()) return release;
@@ -199,7 +193,6 @@ void Replayer::continue_linking(std::size_t operation_count) {
 
 void Replayer::discard_recording(std::shared_ptr<Recording> recording) {
   leave_trace();
-  exits_.clear();
   recording_bytes_ -= recording->get_bytes();
   options_.retain(std::move(recording));
 }

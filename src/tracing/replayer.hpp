@@ -6,7 +6,6 @@
 
 #include "analysis/analyzer.hpp"
 #include "analysis/worker_schedule.hpp"
-#include "tracing/exit_log.hpp"
 #include "tracing/tracer.hpp"
 
 namespace reprise {
@@ -27,7 +26,7 @@ class Replayer {
     std::function<bool(const Recording&)> should_compile{};
   };
 
-  Replayer(Analyzer& analyzer, const LocalData& local_data, Options options)
+  Replayer(Analyzer& analyzer, LocalData& local_data, Options options)
       : analyzer_(analyzer), local_data_(local_data), options_(std::move(options)) {}
 
   /// Whether `occurrence` needs neither begin_fragment nor end_fragment. On many nodes, nearly all need none.
@@ -42,8 +41,6 @@ class Replayer {
   /// Brings the histories up to date, and links the rest of the current trace fragment by fragment. Required before
   /// anything else uses the histories or frees a plan.
   void leave_trace();
-  /// Brings the validity of the copies up to date. Required before anything else uses or changes a copy.
-  void update_copies() { exits_.clear(); }
   /// Brings the histories up to date for snapshots, which free no plan: the trace can still be linked. From here on,
   /// the first release of each recording clears Tile::is_saved of the tiles that it writes.
   void prepare_snapshots() {
@@ -65,12 +62,10 @@ class Replayer {
     std::int64_t operation_credit = 0;
   };
 
-  static Recording* find_recording(Fragment& fragment);
+  Recording* find_recording(Fragment& fragment);
   /// Brings the invalidations of `recording` up to date. Returns whether that needed no analysis.
   bool update_invalidations(Fragment& fragment, Recording& recording);
   Recording* analyze_fragment(Fragment& fragment);
-  /// Finds or creates a recording, and applies its exit. Also returns whether that needed no analysis.
-  std::pair<Recording*, bool> choose_recording(Fragment& fragment);
   /// Returns null if the dynamic scheduler must run `recording`.
   const WorkerSchedule* find_worker_schedule(Recording& recording, bool is_replayed);
   void discard_recording(std::shared_ptr<Recording> recording);
@@ -82,11 +77,10 @@ class Replayer {
   void evict_recordings(Fragment& fragment, Tracer& tracer);
 
   Analyzer& analyzer_;
-  const LocalData& local_data_;
+  LocalData& local_data_;
   Options options_;
   DependenceGraphBuilder linker_{DependenceGraphBuilder::Scope::trace, options_.window_size};
   std::optional<Linking> linking_;
-  ExitLog exits_;
   ScheduleCompiler compiler_{options_.worker_count, options_.window_size};
   std::uint64_t compilable_count_ = 0;  ///< The latest consecutive fragments that could be compiled.
   /// The recording of the last fragment with operations, if that was compiled and no plan has been freed since. A

@@ -11,6 +11,6 @@ reprise_add_test(execution_test SOURCES float_environment_test.cpp transfer_test
                  halo_buffer_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)
 reprise_add_test(compiled_schedule_test SOURCES compiled_schedule_test.cpp schedule_selector_test.cpp cpu_spreader_test.cpp
-                 exit_log_test.cpp
+                 coherence_test.cpp
                  spin_policy_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize)

@@ -184,11 +184,16 @@ TEST_P(RandomRegions, WriteInvalidatesExactlyTheOverlappingCopies) {
   };
   RegionGenerator generator(GetParam());
   Tile tile;
+  ValidityBits bits;
   std::vector<TestCopy> copies(100);
+  for (TestCopy& entry : copies) {
+    entry.copy.bits = &bits;
+    entry.copy.bit = bits.allocate_bit();
+  }
   for (std::size_t step = 0; step < operation_count; ++step) {
     TestCopy& replaced = copies[generator.random() % copies.size()];
-    tile.valid_copies.remove_slice(replaced.slice);
-    ASSERT_FALSE(replaced.copy.is_valid);
+    tile.copy_list.remove_slice(replaced.slice);
+    ASSERT_FALSE(replaced.copy.is_valid());
     replaced.region = generator.draw_region();
     replaced.slice = {.elements = replaced.region.get_elements(), .tile = &tile};
     replaced.copy.slice = &replaced.slice;
@@ -196,10 +201,10 @@ TEST_P(RandomRegions, WriteInvalidatesExactlyTheOverlappingCopies) {
     replaced.is_expected_valid = true;
     if (generator.random() % 4 != 0) continue;
     const TestRegion written = generator.draw_region();
-    tile.valid_copies.invalidate_copies(written.get_elements());
+    tile.copy_list.invalidate_copies(written.get_elements());
     for (TestCopy& entry : copies) {
       entry.is_expected_valid = entry.is_expected_valid && (entry.region.members & written.members).none();
-      ASSERT_EQ(entry.copy.is_valid, entry.is_expected_valid) << "step " << step;
+      ASSERT_EQ(entry.copy.is_valid(), entry.is_expected_valid) << "step " << step;
     }
   }
 }
