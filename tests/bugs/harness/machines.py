@@ -48,6 +48,14 @@ class NetworkMachines(Network):
     def get_acknowledged_position(self) -> int:
         return int(max(self.read_status(index)["last_acknowledged_position"] for index in range(self.count)))
 
+    def wait_for_next_checkpoint(self) -> None:
+        """Waits until the status of every node has a later checkpoint than any has now."""
+        position = self.get_acknowledged_position()
+        wait_until(
+            lambda: all(self.read_status(index)["last_acknowledged_position"] > position for index in self.agents),
+            f"a checkpoint after task {position} in the status of every node",
+        )
+
 
 class LoopbackMachines:
     """Machines on loopback addresses. Each sees its own disk at the path of the working directory."""

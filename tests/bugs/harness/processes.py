@@ -12,6 +12,8 @@ from typing import Any, Self, TypeVar
 from .trees import read_text
 
 Value = TypeVar("Value")
+# No file or command shows that the report of an exit has reached the coordinator.
+EXIT_REPORT_SECONDS = 0.5
 
 
 class ScenarioError(Exception):
@@ -60,6 +62,18 @@ def list_process_tree(pid: int) -> list[int]:
 
 def get_arguments(pid: int) -> list[str]:
     return read_text(f"/proc/{pid}/cmdline").split("\0")[:-1]
+
+
+def find_processes(program: object) -> list[int]:
+    """Returns the processes of the case whose first argument is `program`."""
+    pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
+    return [pid for pid in pids if get_arguments(pid)[:1] == [str(program)]]
+
+
+def wait_for_other_exits(program: object) -> None:
+    """Waits until one process of `program` is left, and the agents of the others have reported their exits."""
+    wait_until(lambda: len(find_processes(program)) == 1, f"the exit of all processes of {program} but one")
+    time.sleep(EXIT_REPORT_SECONDS)
 
 
 def send_signal(pids: Iterable[int], signal_number: int) -> None:

@@ -9,10 +9,9 @@ Control: The agents of the minority are killed instead of reaching their end.
 """
 
 import os
-import time
 
 from harness.network import Network
-from harness.processes import Process, kill_all, wait_for_all, wait_until
+from harness.processes import Process, kill_all, wait_for_all, wait_for_other_exits, wait_until
 from harness.runs import select_error
 from harness.scenario import Scenario, run_scenario
 from harness.trees import read_text
@@ -41,7 +40,7 @@ def check_level(scenario: Scenario) -> Verdict:
 
     agents = [start_node(node) for node in range(NODE_COUNT)]
     wait_until(lambda: read_level() == FINAL_LEVEL, "the last step")
-    time.sleep(1.5)  # The other programs exit.
+    wait_for_other_exits(program)
     owner = int(next(working_directory.glob(".reprise-files-*")).resolve().parent.parent.name.removeprefix("run-"))
     minority = sorted({0, owner})
     majority = [node for node in range(NODE_COUNT) if node not in minority]

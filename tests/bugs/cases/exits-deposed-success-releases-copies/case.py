@@ -11,7 +11,7 @@ Control: Rank 0 does not reach its end, so it reports no success.
 import os
 import time
 
-from harness.processes import require, wait_until
+from harness.processes import require, wait_for_other_exits, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site
 from harness.trees import read_tree
@@ -30,7 +30,7 @@ def check_outputs(scenario: Scenario) -> Verdict:
     options = ["--interface", "eth1", "--workers", 1, "--checkpoint-directory", checkpoint_directory]
     run = site.start_launcher("login", site.names, *options, "--", *command)
     wait_until((site.disks["wave1"] / "summary.txt").exists, "the summary", 90)
-    time.sleep(3)  # The other programs exit.
+    wait_for_other_exits(command[0])
     site.run_on_host("wave1", "ip link set eth1 down")
     time.sleep(1)  # The launcher waits only 2 s for the next epoch.
     if not scenario.is_control:

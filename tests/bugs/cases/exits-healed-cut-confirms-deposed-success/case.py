@@ -11,7 +11,7 @@ Control: The network does not return.
 import os
 import time
 
-from harness.processes import wait_until
+from harness.processes import wait_for_other_exits, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site
 from harness.trees import read_text
@@ -35,7 +35,7 @@ def check_status(scenario: Scenario) -> Verdict:
     options = ["--workers", 1, "--checkpoint-interval", 0, "--failure-timeout", FAILURE_TIMEOUT_SECONDS]
     nodes = site.start_nodes(site.names, *options, "--", *command)
     wait_until(lambda: count_rows() == STEP_COUNT, "the last step", 90)
-    time.sleep(3)  # The other programs exit.
+    wait_for_other_exits(command[0])
     site.run_on_host("wave1", "ip link set eth1 down")
     time.sleep(EXIT_DELAY_SECONDS)
     marker.touch()

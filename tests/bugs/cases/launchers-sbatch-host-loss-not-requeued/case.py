@@ -5,10 +5,9 @@ Trigger: `sbatch --nodes=4 reprise.sbatch DIR -- PROGRAM` on a real Slurm 22.05 
 job crashes, and Slurm marks it DOWN (through `scontrol` in the script; the same after `SlurmdTimeout`).
 """
 
-import time
 from pathlib import Path
 
-from harness.processes import wait_until
+from harness.processes import poll_until, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site, run_shell
 from harness.verdict import Verdict
@@ -41,9 +40,7 @@ def run_steps(scenario: Scenario) -> Verdict:
     wait_until(lambda: site.read_status().get("last_acknowledged_position", 0) > 0, "the first checkpoint", 30)
     site.crash_host("wave1")  # wave1 runs the batch script.
     run_shell("scontrol update NodeName=wave1 State=DOWN Reason=crash")  # Slurm does this itself after SlurmdTimeout.
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline and read_job_state() in ("RUNNING", "COMPLETING", "PENDING"):
-        time.sleep(0.5)
+    poll_until(lambda: read_job_state() not in ("RUNNING", "COMPLETING", "PENDING"), TIMEOUT_SECONDS, 0.5)
     details = [
         word
         for word in run_shell("scontrol show job 1").split()

@@ -10,10 +10,9 @@ Control: Rank 0 does not reach its end, so it reports no success.
 
 import os
 import signal
-import time
 from pathlib import Path
 
-from harness.processes import poll_until, wait_until
+from harness.processes import poll_until, wait_for_other_exits, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site
 from harness.trees import read_text
@@ -35,7 +34,7 @@ def check_files(scenario: Scenario) -> Verdict:
     options = ["--interface", "eth1", "--workers", 1, "--checkpoint-interval", 0]
     run = site.start_launcher("login", site.names, *options, "--", *command)
     wait_until(lambda: count_rows() == STEP_COUNT, "the last step", 90)
-    time.sleep(3)  # The other programs exit.
+    wait_for_other_exits(command[0])
     site.run_on_host("wave1", "ip link set eth1 down")
     if not scenario.is_control:
         marker.touch()

@@ -6,9 +6,8 @@ Control: It keeps the network.
 """
 
 import os
-import time
 
-from harness.processes import wait_for_all, wait_until
+from harness.processes import wait_for_all, wait_for_other_exits, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site
 from harness.trees import read_text
@@ -29,7 +28,7 @@ def check_statuses(scenario: Scenario) -> Verdict:
     site = Site(scenario, 3, is_shared=True)
     nodes = site.start_nodes(site.names, "--workers", 1, "--checkpoint-interval", 0, "--", *command)
     wait_until(lambda: count_rows() == STEP_COUNT, "the last step", 90)
-    time.sleep(3)  # The other programs exit.
+    wait_for_other_exits(command[0])
     if not scenario.is_control:
         site.run_on_host("wave1", "ip link set eth1 down")
     marker.touch()

@@ -5,10 +5,9 @@ Trigger: `reprise run --hostfile` on 5 hosts with their own disks, started on th
 """
 
 import signal
-import time
 
 from harness.machines import SshHosts
-from harness.processes import wait_until
+from harness.processes import find_processes, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
@@ -27,7 +26,7 @@ def run_steps(scenario: Scenario) -> Verdict:
     )
     first.send_signal(signal.SIGKILL)
     first.wait_for_exit()
-    time.sleep(2)
+    wait_until(lambda: not find_processes(scenario.reprise) + find_processes(model), "the exit of the agents")
     resumed = hosts.start_launcher("birch", names[1:], "--resume", "--", *program).wait_for_exit(40)
     return (
         resumed.status == 0 and resumed.output == expected,

@@ -6,9 +6,7 @@ reprise run --resume ... > job.out`.
 Control: The resumed run writes to another path.
 """
 
-import time
-
-from harness.processes import kill_all, wait_until
+from harness.processes import find_processes, kill_all, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.trees import read_text
 from harness.verdict import Verdict
@@ -20,7 +18,7 @@ def check_output(scenario: Scenario) -> Verdict:
     process = scenario.start_reprise(*options, "--", *command, name="job")
     wait_until(lambda: "step 400 " in process.output, "step 400")
     kill_all([process])
-    time.sleep(1)
+    wait_until(lambda: not find_processes(scenario.reprise) + find_processes(command[0]), "the end of all processes")
     (scenario.directory / "job.stdout").rename("job.stdout.1")
     process = scenario.run_reprise(*options, "--resume", "--", *command, name="next" if scenario.is_control else "job")
     lines = (read_text("job.stdout.1") + process.output).splitlines()

@@ -25,9 +25,7 @@ def check_stop(scenario: Scenario) -> Verdict:
     for node in range(NODE_COUNT):
         machines.start_node(node, ["--spares", 1, "--workers", 1], command)
     wait_until(lambda: len(machines.read_status(0).get("etcd_nodes", [])) == 3, "three etcd members")
-    position = machines.get_acknowledged_position()
-    wait_until(lambda: machines.get_acknowledged_position() > position, "a checkpoint")
-    time.sleep(0.3)  # The agents have then saved their state.
+    machines.wait_for_next_checkpoint()
     if scenario.is_control:
         machines.kill_nodes([SPARE_NODE])
     disk.discard_unsynced_writes()

@@ -23,9 +23,7 @@ def check_checkpoints(scenario: Scenario) -> Verdict:
     for node in range(NODE_COUNT):
         machines.start_node(node, ["--spares", 1, "--workers", 1], command)
     wait_until(lambda: len(machines.read_status(0).get("etcd_nodes", [])) == 3, "three etcd members")
-    position = machines.get_acknowledged_position()
-    wait_until(lambda: machines.get_acknowledged_position() > position, "a checkpoint")
-    time.sleep(0.3)  # The agents have then written their status.
+    machines.wait_for_next_checkpoint()
     require(machines.read_status(0)["spares"] == [SPARE_NODE], f"node {SPARE_NODE} is not the spare")
     if scenario.is_control:
         suspend_processes([machines.agents[SPARE_NODE]])

@@ -6,8 +6,7 @@ writes request.txt and waits for reply.txt from an external process. There is no
 Control: The program omits `os.makedirs`.
 """
 
-import time
-
+from harness.processes import poll_until
 from harness.runs import LocalRun, format_outcome
 from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
@@ -19,11 +18,8 @@ def check_coupling(scenario: Scenario) -> Verdict:
     command = [PYTHON, scenario.copy_source("model.py"), "control" if scenario.is_control else "trigger"]
     run = LocalRun(scenario)
     run.start_launcher(["--nodes", 2, "--placement", "static"], command)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (run.working_directory / "request.txt").exists():
-        if time.monotonic() > deadline:
-            return False, "request.txt", f"no request after {TIMEOUT_SECONDS} s; {run.launcher.error}"
-        time.sleep(0.02)
+    if not poll_until((run.working_directory / "request.txt").exists, TIMEOUT_SECONDS):
+        return False, "request.txt", f"no request after {TIMEOUT_SECONDS} s; {run.launcher.error}"
     (run.working_directory / "reply.new").write_text("7")
     (run.working_directory / "reply.new").rename(run.working_directory / "reply.txt")
     actual = format_outcome(run, run.wait_for_exit(TIMEOUT_SECONDS), run.read_lines())
