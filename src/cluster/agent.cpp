@@ -356,8 +356,8 @@ class Agent {
   void process_member_events(Participation& participation) {
     participation.process_events();
     EpochMember& member = participation.member;
-    if (std::string notes = node_.host.take_file_notes(); !notes.empty())
-      node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)});
+    node_.host.send_file_notes(
+        [&](std::string notes) { node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)}); });
     if (participation.coordinator && participation.coordinator->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);

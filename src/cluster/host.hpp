@@ -130,9 +130,9 @@ class Host {
   /// Deletes the files of the run that `run` has overwritten from the node's directory, except for the agent's state.
   /// With `is_first`, no other node is in `run` yet, and the files that all nodes share are deleted too.
   virtual void delete_earlier_run(const RunHistory& /*run*/, bool /*is_first*/) {}
-  /// The encoded files::WriterNotes that this agent's program has published since the last call, or an empty string.
-  virtual std::string take_file_notes() { return ""; }
-  /// Adds a result of the coordinator's take_file_notes().
+  /// Calls `send` with the encoded files::WriterNotes that this agent's program has published since the last call.
+  virtual void send_file_notes(const std::function<void(std::string)>& /*send*/) {}
+  /// Adds a message from the coordinator's send_file_notes().
   virtual void merge_file_notes(std::string_view /*notes*/) {}
   /// What the user has requested on this node since the last call.
   virtual std::optional<MembershipRequest> take_membership_request() { return std::nullopt; }

@@ -473,7 +473,7 @@ struct Relay {
   std::uint64_t epoch = 0;
   std::variant<ProcessIds, Outcome, std::vector<Diagnostics>> content;
 };
-/// Forwarded down the tree. See Host::take_file_notes().
+/// Forwarded down the tree. See Host::send_file_notes().
 struct FileNotes {
   std::string notes;
 };

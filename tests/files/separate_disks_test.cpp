@@ -358,11 +358,21 @@ TEST(WriterNotesTest, ManyNotesAreSentInSeveralMessages) {
   files::WriterNotes reader([] {});
   for (int index = 0; index < 50; ++index) writer.publish_note(std::to_string(index), 1, std::string(100'000, 'a'));
   while (std::exchange(is_agent_woken, false)) {
-    const std::string message = writer.take_unsent_notes();
-    EXPECT_LT(message.size(), 1'000'000);
-    reader.merge_notes(message);
+    writer.send_notes([&](const std::string& message) {
+      EXPECT_LT(message.size(), 1'000'000);
+      reader.merge_notes(message);
+    });
   }
   for (int index = 0; index < 50; ++index) EXPECT_TRUE(reader.find_note(std::to_string(index)).has_value()) << index;
+}
+
+TEST(WriterNotesTest, ANoteIsUnsentFromItsFirstPublicationUntilItIsSent) {
+  files::WriterNotes writer([] {});
+  writer.publish_note("replaced-log", 1, true);
+  EXPECT_TRUE(writer.is_unsent("replaced-log"));
+  writer.send_notes([](const std::string&) {});
+  writer.publish_note("replaced-log", 1, true);
+  EXPECT_FALSE(writer.is_unsent("replaced-log"));
 }
 
 TEST(WriterNotesTest, EveryAgentDropsOnlyTheExpiredOutputNotes) {
@@ -373,9 +383,9 @@ TEST(WriterNotesTest, EveryAgentDropsOnlyTheExpiredOutputNotes) {
   writer.publish_note("output-renewed", 1, 7, {9, {}});
   writer.publish_note("output-of-child", 1, 7, {9, std::chrono::steady_clock::time_point::max()});
   EXPECT_TRUE(writer.renew_note("output-renewed", 1, {10, {}}));
-  reader.merge_notes(writer.take_unsent_notes());
+  writer.send_notes(std::bind_front(&files::WriterNotes::merge_notes, &reader));
   writer.drop_expired_notes(1, 10);
-  reader.merge_notes(writer.take_unsent_notes());
+  writer.send_notes(std::bind_front(&files::WriterNotes::merge_notes, &reader));
   for (files::WriterNotes* notes : {&writer, &reader}) {
     EXPECT_FALSE(notes->find_note("output-expired").has_value());
     for (const char* name : {"prefix-log", "output-renewed", "output-of-child"})
@@ -383,7 +393,7 @@ TEST(WriterNotesTest, EveryAgentDropsOnlyTheExpiredOutputNotes) {
   }
   EXPECT_FALSE(writer.renew_note("output-expired", 1, {11, {}}));
   writer.publish_note("output-expired", 1, 7, {11, {}});
-  reader.merge_notes(writer.take_unsent_notes());
+  writer.send_notes(std::bind_front(&files::WriterNotes::merge_notes, &reader));
   EXPECT_TRUE(reader.find_note("output-expired").has_value());
 }
 

@@ -47,7 +47,7 @@ void parse_writer_notes(std::string_view input) {
   files::WriterNotes notes([] {});
   try_parse([&] { notes.merge_notes(input); });
   notes.find_note("output-1");
-  require_property(notes.take_unsent_notes().empty(), "received notes are not published again");
+  notes.send_notes([](const std::string&) { require_property(false, "received notes are not published again"); });
 }
 
 void parse_executable(std::string_view input) { files::is_statically_linked(write_input_file("executable", input)); }

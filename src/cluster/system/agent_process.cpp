@@ -169,7 +169,7 @@ class SystemHost final : public Host {
     if (deletion_.valid()) deletion_.get();
   }
 
-  std::string take_file_notes() override { return writer_notes_.take_unsent_notes(); }
+  void send_file_notes(const std::function<void(std::string)>& send) override { writer_notes_.send_notes(send); }
   void merge_file_notes(std::string_view notes) override { writer_notes_.merge_notes(notes); }
 
   std::optional<MembershipRequest> take_membership_request() override {

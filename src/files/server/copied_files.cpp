@@ -197,11 +197,11 @@ void CopiedFiles::add_continued_file(const FileState& file) {
   publish_prefix(name, prefix);
 }
 
-void CopiedFiles::verify_continued_file(const FileState& file, int flags) {
+void CopiedFiles::verify_continued_file(const FileState& file, int flags, const Access& access) {
   if (!options_.has_other_machines()) return;
   // Otherwise an earlier writer has opened the file, and add_continued_file() knows more.
   if (!options_.writer_notes->find_note(view_.get_note_name(prefix_note_kind, file.first_path)))
-    original_sizes_.verify_size(file, flags);
+    original_sizes_.verify_size(file, flags, access);
 }
 
 void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {

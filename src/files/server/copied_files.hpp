@@ -50,7 +50,7 @@ class CopiedFiles {
   /// if the writer of an earlier epoch has continued another content, and otherwise tells the other agents this one.
   void add_continued_file(const FileState& file);
   /// The program is about to open `file` for appending. See OriginalSizes.
-  void verify_continued_file(const FileState& file, int flags);
+  void verify_continued_file(const FileState& file, int flags, const Access& access);
   void publish_original_sizes() { original_sizes_.publish_sizes(); }
   /// Whether the other agents need the result of update_prefixes() between checkpoints.
   [[nodiscard]] bool has_published_prefixes() const {

@@ -326,7 +326,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive(flags), access);
   if (is_direct(file)) return reply_directly(file);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
-  if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags);
+  if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags, access);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) record_lookup(view_, file, access);
   const OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
   if (route >= OpenRoute::read && is_task(access) && file.exists()) editor_.announce_task_read(file);

@@ -21,6 +21,8 @@ constexpr const char* note_name = "original-sizes";
 constexpr const char* host_note_name = "first-writer-host";
 /// The working directory may be a whole home directory. The entries nearest to its top count.
 constexpr std::size_t max_entry_count = 4096;
+/// An agent sends no notes outside an epoch. A lost note makes a successor stop, and never gives a wrong result.
+constexpr std::uint64_t note_timeout_milliseconds = 2000;
 
 }  // namespace
 
@@ -100,7 +102,7 @@ void OriginalSizes::publish_sizes() {
   notes->publish_note(note_name, role_.epoch, std::move(document));
 }
 
-void OriginalSizes::verify_size(const FileState& file, int flags) {
+void OriginalSizes::verify_size(const FileState& file, int flags, const Access& access) {
   publish_sizes();
   if (!role_.is_writer()) return;
   const auto expected = sizes_.find(hash_path(file.path));
@@ -113,8 +115,13 @@ void OriginalSizes::verify_size(const FileState& file, int flags) {
   if (!has_size && (!is_creation || is_overwritten || !is_unlisted(file.path))) return;
   const bool is_other_machine = is_inherited_ || (is_on_other_host_ && !has_size);
   const std::string replacement_note_name = view_.get_note_name("replaced", file.path);
-  if (!is_other_machine && (!is_original || is_truncated))
+  if (!is_other_machine && (!is_original || is_truncated)) {
     options_.writer_notes->publish_note(replacement_note_name, role_.epoch, true);
+    // A successor needs the note as soon as the file has new content.
+    if (options_.writer_notes->is_unsent(replacement_note_name) &&
+        access.waited_milliseconds < note_timeout_milliseconds)
+      throw RetryRequest{};
+  }
   if (!is_other_machine || !is_original || is_overwritten || (has_size && expected->second == file.size) ||
       options_.writer_notes->find_note(replacement_note_name))
     return;

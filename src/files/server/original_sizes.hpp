@@ -13,8 +13,8 @@ class OriginalSizes {
   /// Has an effect once in each epoch of a writer.
   void publish_sizes();
   /// The program is about to open `file` for writing with `flags`. Throws Error if the first writer may have continued
-  /// other rows.
-  void verify_size(const FileState& file, int flags);
+  /// other rows, and RetryRequest until the agent has sent the note that the program has replaced `file`.
+  void verify_size(const FileState& file, int flags, const Access& access);
 
  private:
   /// By the hash of the shortened path.

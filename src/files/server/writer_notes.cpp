@@ -53,20 +53,25 @@ std::optional<nlohmann::json> WriterNotes::find_note(const std::string& name, st
   return std::make_optional(note->second.second);
 }
 
-std::string WriterNotes::take_unsent_notes() {
+void WriterNotes::send_notes(const std::function<void(std::string)>& send) {
   constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;  // Without the last note.
   std::unique_lock lock(mutex_);
-  if (unsent_notes_.empty()) return "";
+  if (unsent_notes_.empty()) return;
   nlohmann::json batch;
   for (std::size_t byte_count = 0; byte_count < max_batch_bytes && !unsent_notes_.empty();) {
     const auto note = unsent_notes_.extract(unsent_notes_.begin());
     batch[note.key()] = note.mapped();
     byte_count += note.key().size() + batch[note.key()].dump().size();
   }
+  send(batch.dump());
   const bool has_more_notes = !unsent_notes_.empty();
   lock.unlock();
   if (has_more_notes) wake_agent_();
-  return batch.dump();
+}
+
+bool WriterNotes::is_unsent(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return unsent_notes_.contains(name);
 }
 
 void WriterNotes::merge_notes(std::string_view bytes) {

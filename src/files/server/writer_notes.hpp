@@ -23,7 +23,7 @@ class WriterNotes {
     std::chrono::steady_clock::time_point time;
   };
 
-  /// `wake_agent` is called when take_unsent_notes() has a result.
+  /// `wake_agent` is called when send_notes() has notes to send.
   explicit WriterNotes(std::function<void()> wake_agent) : wake_agent_(std::move(wake_agent)) {}
 
   /// For the writer of `epoch`. A repeat only extends the expiry.
@@ -34,9 +34,11 @@ class WriterNotes {
   void drop_expired_notes(std::uint64_t epoch, std::uint64_t acknowledged_position);
   /// The latest value of `name`, unless it precedes `min_epoch`.
   std::optional<nlohmann::json> find_note(const std::string& name, std::uint64_t min_epoch = 0);
-  /// Encodes as many unsent notes as fit in a message. Returns an empty string if there are none.
-  std::string take_unsent_notes();
-  /// Adds a result of the coordinator's take_unsent_notes().
+  /// Calls `send` with as many unsent notes as fit in a message, if there are any. `send` must not use this object.
+  void send_notes(const std::function<void(std::string)>& send);
+  /// Whether `name` has been published, and no call of send_notes() has sent it yet.
+  bool is_unsent(const std::string& name);
+  /// Adds a message from the coordinator's send_notes().
   void merge_notes(std::string_view bytes);
 
  private:
