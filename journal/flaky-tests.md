@@ -94,8 +94,10 @@ The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on
 It failed once under load, with one repeated line. By reading: the kill came between a write and its record, and the resume could not check that write, since the log had
 been renamed. The resume now finds the file by its inode in the same directory. `PrintRecord.FindsAnInterruptedWriteInARotatedLog` has that state without a race.
 
-## SeparateDisksTest.AFileOfTheLostMachineIsNotNeeded... (open)
+## SeparateDisksTest.AFileOfTheLostMachineIsNotNeeded...
 
-It failed once in four full runs, with AddressSanitizer and other work on the machine: the successor stopped at `logs/log`, the last file that rank 0 had replaced. By reading,
-`OriginalSizes::verify_size` publishes its note and returns at once, and the kill came before that note had reached another agent. The stop is safe, but needless.
-The fix is for the `open` to wait until a successor has the note. The test is unchanged.
+It failed once in four full runs, with AddressSanitizer and other work on the machine: the successor stopped at `logs/log`, the last file that rank 0 had replaced.
+`OriginalSizes::verify_size` published its note and returned at once, and the kill came before the agent had sent it. The stop was safe, but needless.
+
+The `open` now waits until the agent has written the note to its sockets. With a delay of 250 ms before each send, the unchanged test fails 5 of 5 times without that wait, and passes 5 of 5 with it.
+Waiting for acknowledgements would cost a round trip through the tree for each file. It would only move the limit, since a machine that is lost just before the `open` causes the same stop.
