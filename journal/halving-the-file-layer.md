@@ -54,7 +54,7 @@ That needs another design, such as the record and replay of rank 0's calls, or l
 | --- | --- | --- |
 | `FileView` owns `Overlay`, `PathUsages`, `TaskStates`, `PathNotes` and `OutputResolver`, all with private data. Listings, reads and retention are free functions on it. `OpenRoute` names where an `open` goes | fdd09bd5 | +572 |
 | `PathHistory` replaces four records of the last publication, and `HashQueue` three threads | e33083f0 | +147, with 110 for reading the old records |
-| A task's listing of a predicated output on separate disks stops, as it did under `local`. An import does neither stop nor restart | 4d61bda3, e15e7c0c | −80 |
+| A task's listing of a predicated output on separate disks stops, as it did under `local`. An import does neither stop nor restart. **The stop is reverted,** since the use is ordinary | 4d61bda3, e15e7c0c | −80, and then +80 |
 | Any write to a mapped file conflicts with tasks, and a child's mapping lasts until `munmap`. Writes no longer track their offsets | b9572340 | −76 |
 
 These changes left 23,191 lines, which is more than before. Private data need accessors, and 16 more files need their includes and contracts. The estimate of 500 fewer lines

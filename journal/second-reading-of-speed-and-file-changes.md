@@ -72,7 +72,7 @@ The headers sufficed for the routes. Two facts came only from the manual. `OpenR
 | --- | --- |
 | Relays | fcab8ad0 disables both kinds under synchronous launches, which closes the sequence above. The README lists a similar stall with asynchronous launches as a known issue, which has no test |
 | Cycles | 8e6ab057 adds a test, and sanitizer builds repeat each check. They apply each exit before the next fragment, so only other builds defer several exits. I3 is now read as allowing a cached result of the check |
-| The listing stop | It stays, since 0.5.0 was wrong there and rare uses are to stop. The README's known issue still names only `local`, and its remedy, the default location, now stops too on separate disks |
+| The listing stop | It stayed at first. It is now reverted, and the three cases require exact listings again |
 | One flush | d739a7f5 reverts it, with its test |
 
 No other existing test changed in these commits, apart from an added parameter in `messaging_test.cpp`.

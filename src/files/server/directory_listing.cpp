@@ -4,6 +4,7 @@
 
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/predicated_outputs.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -28,20 +29,18 @@ std::optional<FileKind> find_output_kind(FileView& view, const std::string& path
   // Python's importer lists the directory of the script, and ignores the files that are no modules.
   if (access.caller.is_import && kind == FileKind::regular && !is_module_name(path)) return kind;
   const bool is_predicated = has_first_path && view.get_usages().has_predicated_output(path, version);
-  const ViewOptions& options = view.get_options();
-  const bool is_synchronous = view.get_role().are_outputs_synchronous;
-  const bool lacks_outputs = is_synchronous && view.get_output_resolver().has_separate_directory(version);
-  if (is_predicated && (options.are_outputs_local ? options.has_other_machines() : lacks_outputs)) {
+  if (is_predicated && view.get_options().are_outputs_local && view.get_options().has_other_machines()) {
     throw Error(
-        fmt::format("a task lists the directory of {}, whose predicated launch may have been skipped. Without a shared "
-                    "working directory, or under --output-location local, list it outside tasks, or give that output "
-                    "another directory",
+        fmt::format("a task lists the directory of {}, whose predicated launch may have been skipped. Under "
+                    "--output-location local, list it outside tasks, or give that output another directory",
                     view.format_path(path)));
   }
   // The resolution of a predicated output restarts the run with synchronous outputs.
-  if (!is_synchronous) return is_predicated ? std::nullopt : std::optional(kind);
+  if (!view.get_role().are_outputs_synchronous) return is_predicated ? std::nullopt : std::optional(kind);
   // A look-up would stop the run on a machine that lacks the file, although the task may want only other entries.
-  return lacks_outputs && !options.are_outputs_local ? std::optional(kind) : std::nullopt;
+  if (view.get_options().are_outputs_local || !view.get_output_resolver().has_separate_directory(version))
+    return std::nullopt;
+  return is_predicated ? find_predicated_kind(view, path, version) : kind;
 }
 
 void repeat_listing(FileView& view, const FileState& directory, const Caller& caller,

@@ -476,6 +476,7 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDWR)};
     case Operation::report_published_outputs:
       output_resolver_.set_published_position(caller.position);
+      outputs_.publish_predicated_kinds(false);
       return {};
     case Operation::report_stalled_task:
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
@@ -847,6 +848,7 @@ FileReply FileServer::start_execution(const Request& request) try {
     reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
   attributes_.install_changes();
   is_installing_ = false;
+  outputs_.publish_predicated_kinds(true);
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
   throw_disk_error(error.code().value(),

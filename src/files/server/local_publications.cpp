@@ -65,17 +65,6 @@ std::optional<std::string> find_final_outputs(FileView& view) {
   return path.empty() ? std::nullopt : std::optional(expand_path(path, view.get_options().working_directory));
 }
 
-void check_predicated_output(FileView& view, const FileState& file) {
-  if (!view.get_options().has_other_machines() || view.get_role().epoch == 1 ||
-      !view.get_usages().has_predicated_output(file.path, file.version) ||
-      view.get_output_resolver().get_requests().is_written(file.path) || !read_attributes(file.path).exists())
-    return;
-  throw Error(fmt::format(
-      "the program uses {}, whose predicated launches may all have been skipped, so the file may be from another "
-      "branch or a failed epoch. Use another --output-location than local, or put the step in the name",
-      view.format_path(file.path)));
-}
-
 bool is_store_part(const FileView& view, const std::string& path) {
   const std::size_t offset = path.rfind(part_suffix);
   if (!view.get_options().are_outputs_local || offset == std::string::npos || view.get_overlay().contains(path))

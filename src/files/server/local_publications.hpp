@@ -15,9 +15,6 @@ void require_final_output(FileView& view, const FileState& file);
 /// The path at or below which the runtime must deliver the outputs before it ends. It is that of the first such note,
 /// and after a second one the empty path, which contains all others.
 std::optional<std::string> find_final_outputs(FileView& view);
-/// For the writer, after the delivery of `file`. Throws Error if its tasks may all have been skipped, and the real file
-/// may be from another branch or a failed epoch.
-void check_predicated_output(FileView& view, const FileState& file);
 /// Whether `path` is where a node publishes its chunks of a store that the program has saved.
 bool is_store_part(const FileView& view, const std::string& path);
 /// The program removes or renames `file`. If that is a store, this removes the chunks that this node has written.

@@ -7,6 +7,7 @@
 
 #include "files/server/directory_listing.hpp"
 #include "files/server/local_publications.hpp"
+#include "files/server/predicated_outputs.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/version_retention.hpp"
 #include "files/server/writer_notes.hpp"

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "files/server/leftover_files.hpp"
+#include "files/server/predicated_outputs.hpp"
 #include "files/server/version_retention.hpp"
 
 namespace reprise::files {
@@ -291,6 +292,16 @@ void TaskOutputs::add_declared_outputs() {
   for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
 }
 
+void TaskOutputs::publish_predicated_kinds(bool is_epoch_start) {
+  if (!needs_kind_notes(view_)) return;
+  add_declared_outputs();
+  if (is_epoch_start) {
+    for (const auto& [path, usage] : usages_.get_entries())
+      if (usages_.has_predicated_output(path)) unpublished_kinds_.insert(path);
+  }
+  std::erase_if(unpublished_kinds_, [this](const std::string& path) { return publish_predicated_kind(view_, path); });
+}
+
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!role_.has_rank_zero) return;
@@ -331,6 +342,18 @@ void TaskOutputs::add_parent_directories(const std::string& path, const OutputDe
     overlay_.set_entry(directory,
                        {.kind = FileKind::directory, .end_position = overlay_.copy_entry(directory).end_position});
   }
+}
+
+void TaskOutputs::add_usage(const FileState& file, const OutputDeclaration& output, std::uint64_t task_position,
+                            bool needs_original) {
+  usages_.add_output(file,
+                     {.first_version = output.first_position + 1,
+                      .last_version = output.position + 1,
+                      .task_position = task_position,
+                      .is_predicated = output.is_predicated,
+                      .is_creation = output.is_new_path && file.source == FileSource::original},
+                     needs_original);
+  if (usages_.has_predicated_output(file.path) && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
 }
 
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
@@ -389,7 +412,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     // The program may have used the original before an earlier launch, or moved it with its directory.
     const std::uint64_t last_point =
         is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1;
-    usages_.add_output(file, output.describe_launch(last_point, is_original), is_used || is_noticeable || !is_original);
+    add_usage(file, output, output.position + last_point, is_used || is_noticeable || !is_original);
     overlay_.remove_descendants(file.path);
     add_parent_directories(file.path, output);
     // If the task is skipped, a new rank 0 must remove its own original, whichever file the program has removed.

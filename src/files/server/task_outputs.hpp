@@ -35,6 +35,8 @@ class TaskOutputs {
   void keep_absent_members(const std::string& path, const std::string& staging_path, std::uint64_t position);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
+  /// Call this when FileView::published_position has advanced. See publish_predicated_kind().
+  void publish_predicated_kinds(bool is_epoch_start);
   /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to
   /// the journal, which lacks those if another machine had rank 0.
   void keep_replaced_inputs();
@@ -52,12 +54,6 @@ class TaskOutputs {
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
     bool is_predicated;
     VisibleTime visible_time{};
-
-    /// `point` is the last one that writes the path.
-    [[nodiscard]] OutputLaunches describe_launch(std::uint64_t point, bool replaces_original) const {
-      return {first_position + 1, position + 1,  position + point,
-              max_position,       is_predicated, is_new_path && replaces_original};
-    }
   };
   struct LaunchTime {
     std::uint64_t position;
@@ -83,6 +79,9 @@ class TaskOutputs {
   bool has_used_point(const OutputDeclaration& output);
   /// Adds the missing directories above `path`, which the task of `output` creates, to the view.
   void add_parent_directories(const std::string& path, const OutputDeclaration& output);
+  /// `output` replaces `file`. Without `needs_original`, the view forgets the attributes of the original.
+  void add_usage(const FileState& file, const OutputDeclaration& output, std::uint64_t task_position,
+                 bool needs_original);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;
@@ -97,8 +96,9 @@ class TaskOutputs {
   std::vector<OutputDeclaration> declared_outputs_;
   /// The originals that the program has read before it became the writer, each with the position of its output.
   std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
-  std::set<std::string> store_paths_;    ///< Of the stores that this process has declared while it executed.
-  std::deque<LaunchTime> launch_times_;  ///< Of the writer's latest launches with outputs, by position.
+  std::set<std::string> store_paths_;        ///< Of the stores that this process has declared while it executed.
+  std::deque<LaunchTime> launch_times_;      ///< Of the writer's latest launches with outputs, by position.
+  std::set<std::string> unpublished_kinds_;  ///< The paths for publish_predicated_kinds().
   bool is_journal_private_ = false;
 };
 

@@ -1,7 +1,7 @@
 """Bug: On several machines, a task lists the outputs of skipped launches. The status is 0.
 
 Trigger: Launches are skipped or run around a checkpoint, and a task is still running when a later one writes the path.
-On separate disks, the listing must stop the run before it prints a wrong count.
+Under `local`, the listing must stop the run.
 
 Control: The machines share the working directory, and the location is `coordinator`.
 """
@@ -17,8 +17,9 @@ FIRST_OPERATIONS = (
 BRANCH_OPERATIONS = FIRST_OPERATIONS.replace("out g", "skip h,tile-count 0 0,tile-count 3 0")
 
 
-def check_shared_directory(scenario: Scenario, program: str) -> Verdict:
-    run = Cluster(scenario, 2, is_working_directory_shared=True)
+def check_listings(scenario: Scenario) -> Verdict:
+    program = scenario.build_program("file_operations.cpp")
+    run = Cluster(scenario, 2, is_working_directory_shared=scenario.is_control)
     options = ["--placement", "static", "--output-location", "coordinator"]
     for operations, resume_options in [(FIRST_OPERATIONS, []), (BRANCH_OPERATIONS, ["--resume-from", "base"])]:
         command = [program, 0, *operations.split(",")]
@@ -26,23 +27,12 @@ def check_shared_directory(scenario: Scenario, program: str) -> Verdict:
         status = run.run_to_end([*options, *resume_options], command)
         if (status, run.read_lines()) != (0, expected_lines):
             return False, expected_lines, format_outcome(run, status, run.read_lines())
-    return True, expected_lines, run.read_lines()
-
-
-def check_listings(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("file_operations.cpp")
     if scenario.is_control:
-        return check_shared_directory(scenario, program)
-    message = "a task lists the directory of a, whose predicated launch"
-    network = None
-    for location, operations in [("coordinator", FIRST_OPERATIONS), ("local", "skip a,tile-count 3 0")]:
-        run = Cluster(scenario, 2, network=network)
-        network = run.network
-        options = ["--placement", "static", "--output-location", location]
-        status = run.run_to_end(options, [program, 0, *operations.split(",")])
-        if (status, run.read_lines()) != (1, []) or message not in run.read_error():
-            return False, f"{message}, under {location}", format_outcome(run, status, run.read_lines())
-    return True, "two stops", "two stops"
+        return True, expected_lines, run.read_lines()
+    run = Cluster(scenario, 2, network=run.network)
+    status = run.run_to_end(["--output-location", "local"], [program, 0, "skip a", "tile-count 3 0"])
+    is_refused = status == 1 and "a task lists the directory of a, whose predicated launch" in run.read_error()
+    return is_refused, "exact listings, and a stop under local", format_outcome(run, status, run.read_lines())
 
 
 run_scenario(check_listings)

@@ -1,7 +1,6 @@
-"""Limit: On separate disks, a task that lists its input directory stops the run if a predicated launch writes there.
+"""Bug: On separate disks, a task that lists its input directory stops the run if a predicated launch has written there.
 
 Trigger: The dumps have a predicate, which is always true. No task opens them, and there is no fault.
-The run must name a dump, and print only right lines.
 
 Control: The dumps have no predicate.
 """
@@ -18,10 +17,6 @@ def check_listing(scenario: Scenario) -> Verdict:
     expected_lines, expected_files = scenario.run_reference(command, FILES, is_sequential=True)
     run = Cluster(scenario, 3, FILES)
     status = run.run_to_end(["--placement", "static"], command, 120)
-    if not scenario.is_control:
-        message = "a task lists the directory of dump_0.txt, whose predicated launch"
-        is_stopped = status == 1 and message in run.read_error() and run.read_lines() in ([], expected_lines[:1])
-        return is_stopped, message, format_outcome(run, status, run.read_lines())
     is_equal = (status, run.read_lines(), run.read_files(0)) == (0, expected_lines, expected_files)
     return is_equal, f"status 0, {expected_lines}", format_outcome(run, status, run.read_lines())
 
