@@ -49,13 +49,15 @@ struct RuntimeOptions {
   std::string non_finite_names{};       ///< The tasks and fields that it exempts, separated by commas.
   bool is_profiling = false;            ///< Records a timeline, at about 0.2 us for each operation.
   std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.
+  /// Compiled schedules run even where they are slower, to test them on shared cores or to time the ScheduleSelector's
+  /// choice (journal/schedules-on-several-nodes.md). May differ.
+  bool is_compilation_forced = false;
 
   // For tests and benchmarks.
   std::size_t strip_bytes = 32 << 10;      ///< Of one view in one call of a splittable task. May differ.
   std::uint32_t mean_trace_weight = 2048;  ///< A trace has at least 12 times this many launches.
   bool is_hash_constant = false;           ///< Every token hashes alike, so only exact comparison tells launches apart.
   bool is_replay_disabled = false;         ///< This node analyzes everything, with unchanged boundaries. May differ.
-  bool is_compilation_forced = false;      ///< Compiled schedules run even where they are slower. May differ.
   Duration analysis_delay{0};              ///< Added for each task that this node analyzes and runs. May differ.
   std::uint64_t initial_position = 0;      ///< First value of the stream position and the operation counter.
 };

@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
                                    is_placement_static, may_spin, mean_fragment_length, trace_cache_bytes, window_size,
                                    window_bytes, peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
                                    profile_event_limit, are_outputs_synchronous, are_launches_synchronous,
-                                   is_finite_checked, non_finite_names)
+                                   is_finite_checked, non_finite_names, is_compilation_forced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProgress, step, step_count, step_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
