@@ -32,7 +32,7 @@ A future writer of `Copy::is_valid` that omits this call would give a wrong resu
 | `streams-task-listing-stops-at-predicated-output` | It was the regression test against this stop, and now requires it. Its heading changed from "Bug" to "Limit". The use is ordinary: a task lists `.` for forcing files, `launch_if` writes dumps there, the disks are separate, and nothing fails. 0.6.0 ran it exactly, after one restart | Revert 4d61bda3, which saves 80 lines and gives users nothing, or list the case in open-bugs.txt |
 | `adapters-task-lists-skipped-output-of-other-machine`, `adapters-task-lists-predicated-outputs-on-separate-disks` | They required exact listings, and now the same stop. That is intended and in the changelog. The second no longer reaches its branch run on separate disks | The same |
 | `store_test.py` under `reprise run` (13145269) | The workload changed instead of the system. A program that has read a loaded field and then changes the store may restart, depending on timing. The test failed on that, and now survives it. The assertions are unchanged, and the restart is exact, but no case or journal entry records the race | Add an open case that requires no restart |
-| 46 converted cases that used `complete_run` | Their run directory was inside the working directory, as by default. It is now beside it. Many other cases still have it inside | Add a key for it, at least for cases that list or archive `.` |
+| 46 converted cases that used `complete_run` | Their run directory was inside the working directory, as by default. It is now beside it. Many other cases still have it inside | Done: they have `has_inner_run_directory` |
 | `restore_removed_nodes` in the simulator | The returning nodes are cut off in 60% of the schedules instead of all, with the same number of seeds. More of their disks are damaged, which is stricter | Add seeds |
 
 ## Other changed tests

@@ -29,13 +29,14 @@ def run_program(
     during: Callable[[Process, str], None] | None = None,
     timeout_seconds: float = 30,
     previous: Result | None = None,
+    has_inner_run_directory: bool = False,
 ) -> Result:
     """Runs `command` in a new directory, or in that of `previous`. Without `options`, it has no launcher.
 
     `prepare` gets the working directory, and `during` the process and its run directory.
     """
     directory = previous.directory if previous else scenario.create_directory(scenario.create_unique_path("case"))
-    run_directory = f"{directory}.run"
+    run_directory = f"{directory}/run" if has_inner_run_directory else f"{directory}.run"
     if prepare:
         prepare(directory)
     if options is not None:
@@ -46,7 +47,9 @@ def run_program(
     if during:
         during(process, run_directory)
     process.wait_for_exit(timeout_seconds)
-    return Result(process.status, process.output, process.error, read_tree(directory, True), directory)
+    files = {name: content for name, content in read_tree(directory, True).items()
+             if not (directory / name).is_relative_to(run_directory)}
+    return Result(process.status, process.output, process.error, files, directory)
 
 
 def run_reference_program(

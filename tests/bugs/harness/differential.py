@@ -39,7 +39,7 @@ class Fault:
     is_stop: bool = False  # The launcher gets SIGTERM, and the run is resumed.
 
     def inject(self, scenario: Scenario, launcher: Process, run_directory: str) -> None:
-        directory = Path(run_directory.removesuffix(".run"))
+        directory = Path(run_directory.removesuffix(".run").removesuffix("/run"))
         if self.position:
             scenario.wait_for_checkpoint(run_directory, self.position)
         if self.checkpoint:
@@ -66,6 +66,7 @@ class Case:
     setup: str = ""
     options: str = "--nodes 2"
     has_launcher: bool = True
+    has_inner_run_directory: bool = False
     reference_options: str | None = None
     environment: dict[str, str] = dataclasses.field(default_factory=dict)
     earlier_runs: list[dict[str, str]] = dataclasses.field(default_factory=list)
@@ -138,6 +139,7 @@ def run_with_launcher(scenario: Scenario, case: Case) -> Result:
             functools.partial(fault.inject, scenario) if fault else None,
             case.timeout_seconds,
             previous,
+            case.has_inner_run_directory,
         )
 
     for run in case.earlier_runs:
