@@ -81,7 +81,7 @@ INSTANTIATE_TEST_SUITE_P(Version05, ReleasedCase,
                          get_case_name);
 INSTANTIATE_TEST_SUITE_P(Version05, VariedCase, Combine(Values("0.5.0"), Values("nodes", "stopped_branch")),
                          get_case_name);
-// The first format with a versioned membership, between 0.6.0 and the next release.
+// The first format with a versioned membership, between 0.6.0 and 0.7.0.
 INSTANTIATE_TEST_SUITE_P(Commit308571a8, ReleasedCase,
                          Combine(Values("308571a8"), Values("stopped", "interrupted", "shared", "finished", "shrunk",
                                                             "nodes", "finished_branch", "stopped_branch", "drained")),
