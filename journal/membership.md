@@ -101,9 +101,14 @@ The seeds repeat only at the commit "Replace a stalled link although the peer se
 
 | Seed of `churn` | Finding | State |
 | --- | --- | --- |
-| 10838, 11833 | A drained node was cut off, joined again and got its vote back. A stale `EpochState` that released it then made it exit, and in 10838 the next restart waited for it. The order of events was inferred from the log | Fixed: a member ignores a state with a lower `join_count`, and both seeds pass. No test of its own covers it |
-| 12113 | A node of the host list restarted with an empty disk after all other listed machines had left. It reaches no member, and ignores the coordinator's notice, which needs a state of the run | Open. The run goes on without it, and `--join` is the remedy |
-| 12410 | Two machines joined just as the coordinator was deposed, and never became spares. Probably that coordinator refused their unknown ids, which a node without a state cannot tell from a current refusal | Open, and not confirmed. The run goes on without them |
+| 10838, 11833 | A drained node was cut off, joined again and got its vote back. A stale `EpochState` that released it then made it exit, and in 10838 the next restart waited for it. The order of events was inferred from the log | Fixed: a member ignores a state with a lower `join_count`. `EpochMember.ASpareIgnoresAReleaseFromBeforeItsAdmission` fails without that |
+| 12113 | A node of the host list restarted with an empty disk after all other listed machines had left. It reaches no member, and ignores the coordinator's notice, which needs a state of the run | Fixed: a node without a state follows the notice if its program and arguments are equal, and a launcher's coordinator sends notices too, except to drained nodes |
+| 12410 | Two machines joined just as the coordinator was deposed, and never became spares. That coordinator refused their unknown ids, which a node without a state cannot tell from a current refusal | Fixed: a refusal waits for the same confirmation by a quorum as an admission. The receiver's comparison of epochs is deleted |
+
+Following every notice was rejected for seed 12113: a new run on the drained machines, with the same secret file, would be drawn into the old one. With an equal command it cannot be
+told from a replacement, and joining is then the safer result, since two such runs would write the same files.
+
+Only 60% of the returning nodes are now cut off, so the suite's 20 seeds of `attrition` and of `membership` had 11 and 10 such returns instead of 20 and 15. With 40 seeds each they have 22 and 16.
 
 ## Unanswered connections
 

@@ -126,8 +126,6 @@ class Agent {
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
     if (const auto* request = std::get_if<MembershipRequest>(&message)) return submit_request(*request);
     if (const auto* refusal = std::get_if<JoinRefusal>(&message); refusal != nullptr && !node_.is_current) {
-      // A deposed coordinator may not know of this node.
-      if (refusal->run_id == node_.state.history.run_id && refusal->epoch <= node_.state.last_epoch) return;
       exit_message_ = refusal->message;
       is_refused_ = is_done_ = true;
       return;

@@ -120,11 +120,14 @@ void Coordinator::advance_drains(const SubtreeProgress& progress) {
 
 void Coordinator::notify_removed_node() {
   const Membership& membership = state_.history.membership;
-  if (membership.added_nodes.empty() || membership.non_voters.empty() || node_.config.has_launcher) return;
+  if (membership.added_nodes.empty() || membership.non_voters.empty()) return;
   const auto next = membership.non_voters.upper_bound(notified_node_);
   notified_node_ = next != membership.non_voters.end() ? *next : *membership.non_voters.begin();
-  if (!find_rank(member_.list_members(), notified_node_))
-    node_.peers.send(notified_node_, Redirect{node_.config.id, membership.added_nodes, state_.history.run_id});
+  if (find_rank(member_.list_members(), notified_node_)) return;
+  // The agent of a drained node has exited, and a launcher gives its next one all addresses.
+  if (node_.config.has_launcher && state_.history.drained_nodes.contains(notified_node_)) return;
+  node_.peers.send(notified_node_, Redirect{node_.config.id, membership.added_nodes, state_.history.run_id,
+                                            node_.config.argument_hash});
 }
 
 void Coordinator::announce_restore() {

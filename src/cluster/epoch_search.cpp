@@ -53,6 +53,13 @@ bool has_recorded_end(const Node& node, NodeId peer) {
   }
 }
 
+/// Whether the unrequested `redirect` applies to `node`. The user may have started another run on the removed machines.
+bool is_node_of_run(const Node& node, const Redirect& redirect) {
+  if (node.config.is_overwrite && !node.is_current && !node.is_repeated_command) return false;
+  const std::string& run_id = node.state.history.run_id;
+  return run_id.empty() ? redirect.argument_hash == node.config.argument_hash : redirect.run_id == run_id;
+}
+
 }  // namespace
 
 EpochSearch::EpochSearch(Node& node) : node_(node) {
@@ -171,9 +178,7 @@ void EpochSearch::send_join() {
 }
 
 void EpochSearch::handle_redirect(const Redirect& redirect) {
-  if (!redirect.run_id.empty() && (redirect.run_id != node_.state.history.run_id ||
-                                   (config_.is_overwrite && !node_.is_current && !node_.is_repeated_command)))
-    return;
+  if (!redirect.run_id.empty() && !is_node_of_run(node_, redirect)) return;
   node_.learn_addresses(redirect.added_nodes);
   if (redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
   if (succession_ && !succession_->is_root()) return;

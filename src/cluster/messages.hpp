@@ -140,7 +140,7 @@ struct RunHistory : RunIdentity {
   FailureDomains failure_domains{};
   Membership membership{};
   std::map<NodeId, Departure> departures{};
-  std::set<NodeId> drained_nodes{};  ///< Those whose last agent has been released. Only the status shows them.
+  std::set<NodeId> drained_nodes{};                       ///< Those whose last agent has been released.
   std::optional<std::uint32_t> requested_active_count{};  ///< By `reprise resize`.
   std::uint32_t grown_active_count = 0;  ///< The most members at the join of a machine, without the command's spares.
 
@@ -280,8 +280,6 @@ struct Join {
 };
 /// Answers the Join of a node whose id belongs to another address, or to none.
 struct JoinRefusal {
-  std::string run_id;
-  std::uint64_t epoch = 0;
   std::string message;
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
@@ -291,7 +289,8 @@ struct RunInProgress {
 struct Redirect {
   NodeId coordinator = 0;
   std::vector<Address> added_nodes{};  ///< See Membership.
-  std::string run_id{};                ///< Set if it answers no message. It then applies only to a state of that run.
+  std::string run_id{};                ///< Set if it answers no message. It then applies only to a node of that run.
+  std::uint64_t argument_hash = 0;     ///< With `run_id`: identifies the run to a node that has no state.
 };
 /// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
 struct Probe {

@@ -35,17 +35,29 @@ bool SpareAdmission::is_deferred(NodeId peer, const Join& join) const {
          node_.get_time() < entry->second.last_time + readmission_delay;
 }
 
+bool SpareAdmission::has_matching_id(NodeId peer, const Join& join) const {
+  return peer < count_nodes(node_.config, member_.get_state().history.membership) &&
+         (!join.address || join.address == node_.config.get_node(peer));
+}
+
+std::uint64_t SpareAdmission::request_confirmation() {
+  EpochState state = member_.get_state();
+  const std::uint64_t join_count = ++state.join_count;
+  member_.apply_state(std::move(state));
+  return join_count;
+}
+
+bool SpareAdmission::is_confirmed(const PendingJoin& join, const SubtreeProgress& progress) const {
+  return progress.join_count >= join.join_count && member_.has_quorum(&SubtreeProgress::join_count, join.join_count);
+}
+
 void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   const EpochState& state = member_.get_state();
   const auto active_node = std::ranges::find(member_.get_active_nodes(), peer, &Member::node);
-  const bool has_id = peer < count_nodes(node_.config, state.history.membership);
-  if (!has_id || (join.address && join.address != node_.config.get_node(peer))) {
+  if (!has_matching_id(peer, join)) {
     // A launcher starts a further agent without waiting for the membership.
-    if (!node_.config.has_launcher) {
-      node_.peers.send(peer, JoinRefusal{state.history.run_id, state.epoch,
-                                         fmt::format("the run has no node {} at {}; start this node again with --join",
-                                                     peer, format_address(join.address.value_or(Address{})))});
-    }
+    if (!node_.config.has_launcher && !pending_refusals_.contains(peer))
+      pending_refusals_[peer] = {join, request_confirmation()};
   } else if (join.promised_epoch > state.epoch) {
     member_.fail(Failure::Kind::rejoin, peer,
                  fmt::format("{} has promised epoch {}", node_.describe(peer), join.promised_epoch));
@@ -57,23 +69,34 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   } else if (!is_deferred(peer, join) &&
              (!pending_joins_.contains(peer) || pending_joins_[peer].request.incarnation != join.incarnation)) {
     member_.remove_spare(peer);
-    EpochState next_state = state;
-    pending_joins_[peer] = {join, ++next_state.join_count};
-    member_.apply_state(std::move(next_state));
+    pending_joins_[peer] = {join, request_confirmation()};
   }
+}
+
+// A deposed coordinator does not know the ids that its successor has assigned.
+void SpareAdmission::refuse_unknown_nodes(const SubtreeProgress& progress) {
+  std::erase_if(pending_refusals_, [&](const auto& entry) {
+    const auto& [node, join] = entry;
+    if (!is_confirmed(join, progress)) return false;
+    if (!has_matching_id(node, join.request)) {
+      node_.peers.send(node, JoinRefusal{fmt::format("the run has no node {} at {}; start this node again with --join",
+                                                     node, format_address(join.request.address.value_or(Address{})))});
+    }
+    return true;
+  });
 }
 
 // A node with a rolled-back disk has forgotten its promises, and would take a deposed coordinator's state for current.
 // So it is admitted only after a quorum, without it, has confirmed this epoch since its request.
 void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
+  refuse_unknown_nodes(progress);
   std::erase_if(unanswered_admissions_, [this](const auto& entry) {
     const auto child = member_.get_children().find(entry.first);
     return child != member_.get_children().end() && child->second.silence.start_time;
   });
   std::vector<Member> spares;
   for (const auto& [node, join] : pending_joins_) {
-    if (progress.join_count >= join.join_count && member_.has_quorum(&SubtreeProgress::join_count, join.join_count))
-      spares.push_back({node, join.request.incarnation});
+    if (is_confirmed(join, progress)) spares.push_back({node, join.request.incarnation});
   }
   if (spares.empty()) return;
   RunHistory history = member_.get_state().history;

@@ -31,11 +31,17 @@ class SpareAdmission {
   };
 
   [[nodiscard]] bool is_deferred(NodeId peer, const Join& join) const;
+  [[nodiscard]] bool has_matching_id(NodeId peer, const Join& join) const;
+  /// Returns the EpochState::join_count with which the members confirm that this epoch is still the current one.
+  std::uint64_t request_confirmation();
+  [[nodiscard]] bool is_confirmed(const PendingJoin& join, const SubtreeProgress& progress) const;
+  void refuse_unknown_nodes(const SubtreeProgress& progress);
 
   Node& node_;
   EpochMember& member_;
   std::map<NodeId, UnansweredAdmissions> unanswered_admissions_;
   std::map<NodeId, PendingJoin> pending_joins_;
+  std::map<NodeId, PendingJoin> pending_refusals_;  ///< Separate, since such a node may claim the id of a member.
 };
 
 }  // namespace reprise::cluster

@@ -9,7 +9,7 @@ reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp fast_recovery_te
                  failure_domains_test.cpp spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
                  LIBRARIES reprise_cluster LABEL sanitize)
 reprise_add_test(output_branch_test SOURCES output_branch_test.cpp LIBRARIES reprise_commands)
-reprise_add_test(epoch_search_test SOURCES epoch_search_test.cpp peers_test.cpp
+reprise_add_test(epoch_search_test SOURCES epoch_member_test.cpp epoch_search_test.cpp peers_test.cpp
                  LIBRARIES reprise_cluster reprise_simulator)
 reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system)
 reprise_add_test(command_test SOURCES command_test.cpp standard_output_test.cpp

@@ -66,7 +66,7 @@ INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
                          split_seeds({"startup", "concurrent", "shutdown", "rack"}, seeds_per_test, 10),
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
-                         split_seeds({"attrition", "membership"}, 20, 5), format_range_name);
+                         split_seeds({"attrition", "membership"}, 40, 5), format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
 
