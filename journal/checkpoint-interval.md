@@ -87,3 +87,8 @@ unfinished run was lost, and whether the machine had slowed is unknown.
 A checkpoint takes 90 ms from the mean machine and 200 ms from the run. The snapshot takes 5 to 18 ms on the median machine. The guess was a stall on a lock, the disk
 or a retransmission, but the timelines show none: the three or four slowest machines are simply busy for the 0.4 s of the replication. A cheaper checkpoint
 therefore needs holders that are not on the critical path, or fewer bytes on the network. R1 and R2 together need a [local recovery](rollback-in-place.md).
+
+## Large state on separate machines
+
+Question: with 1 GiB on each node, what do checkpoints cost while nothing fails, what does a kill at a uniformly drawn time lose (R4), and what does a handover lose (R5)?
+One machine has one disk and one memory bus for all nodes, and each answer needs many runs of minutes. Independent groups of 4 machines run them at the same time.
