@@ -17,6 +17,7 @@ from record import Log, Record, get_events, hash_content, list_inactive_times, r
 
 EXIT_STATUS_AFTER_SIGTERM = 143
 ISOLATION_MARGIN_SECONDS = 0.5  # For the delays of the printing process and of its observer.
+STALE_STATUS_SECONDS = 3  # A starting agent shows the status of its predecessor until it has written its own.
 
 
 class Checker:
@@ -25,6 +26,8 @@ class Checker:
     def __init__(self, record: Record, clock_skew_seconds: float) -> None:
         self.record = record
         self.clock_skew_seconds = clock_skew_seconds
+        # After a timeout the driver kills the run. check_progress reports that, and the others check what has happened.
+        self.has_ended = not any(get_events(record.drivers, "timeout"))
         self.program: list[Any] = next((event for _, event in get_events(record.programs, "program")), [0, 0, []])
         self.step_calls = {step: calls for _, (step, calls, _) in get_events(record.programs, "step")}
         self.model = SequentialModel(*self.program[1:])
@@ -32,7 +35,8 @@ class Checker:
             self.model.run_step(self.step_calls[len(self.model.step_values)])
 
     def check_stream(self) -> Iterator[str]:
-        if not self.step_calls or len(self.model.step_values) != self.program[0]:
+        step_counts = {count for _, (count,) in get_events(self.record.programs, "step_count")} or {self.program[0]}
+        if self.has_ended and (not self.step_calls or {len(self.model.step_values)} != step_counts):
             yield f"no process recorded step {len(self.model.step_values)}"
         for log, program in get_events(self.record.programs, "program"):
             if program != self.program:
@@ -44,7 +48,7 @@ class Checker:
     def check_task_inputs(self) -> Iterator[str]:
         for log, (position, digest, _) in get_events(self.record.programs, "task"):
             expected = self.model.task_digests[position:position + 1]
-            if [digest] != expected:
+            if [digest] != expected and (expected or self.has_ended):
                 yield f"{log.path}: the inputs of task {position} have digest {digest}, expected {expected}"
 
     def check_program_values(self) -> Iterator[str]:
@@ -60,7 +64,7 @@ class Checker:
             positions.update(counts)
             yield from (f"{log.path}: task {position} ran {count} times"
                         for position, count in counts.items() if count > 1)
-        if self.record.is_complete:
+        if self.record.is_complete and self.has_ended:
             yield from (f"task {position} never ran" for position, digest in enumerate(self.model.task_digests)
                         if digest is not None and position not in positions)
 
@@ -115,6 +119,51 @@ class Checker:
             if resumed_position < acknowledged:
                 yield f"{log.path}: epoch {epoch} resumed at {resumed_position}, after {acknowledged} was acknowledged"
 
+    def check_epochs(self) -> Iterator[str]:
+        """An epoch has one coordinator, and acknowledges no position beyond the first that a later epoch shows."""
+        coordinators: dict[int, set[Path]] = {}
+        positions: dict[int, set[int]] = {}
+        for log, (_, epoch, position) in get_events(self.record.commands, "coordinator"):
+            coordinators.setdefault(epoch, set()).add(log.path.parent)
+            positions.setdefault(epoch, set()).add(position)
+        yield from (f"epoch {epoch} had the coordinators {sorted(map(str, paths))}"
+                    for epoch, paths in coordinators.items() if len(paths) > 1)
+        for earlier, later in itertools.pairwise(sorted(positions)):
+            if max(positions[earlier]) > min(positions[later]):
+                yield (f"epoch {earlier} acknowledged position {max(positions[earlier])}, although epoch {later} ran "
+                       f"from position {min(positions[later])}")
+
+    def check_minorities(self) -> Iterator[str]:
+        """Removed machines that are started again, and reach only each other, run no task and have no coordinator."""
+        for _, (start_time, end_time, names) in get_events(self.record.drivers, "minority"):
+            times = [(log, event[2]) for log, event in get_events(self.record.programs, "task")
+                     if log.path.parent.name in names]
+            times += [(log, event[0]) for log, event in get_events(self.record.commands, "coordinator")
+                      if log.path.parent.name in names and event[0] > start_time + STALE_STATUS_SECONDS]
+            yield from {f"{log.path} was active among the removed machines {names}"
+                        for log, time in times if start_time < time < end_time}
+
+    def check_planned_changes(self) -> Iterator[str]:
+        """No task runs twice in the interval around a drain, a join or a resize."""
+        tasks = sorted((time, position) for _, (position, _, time) in get_events(self.record.programs, "task"))
+        for _, (start_time, end_time, name) in get_events(self.record.drivers, "planned_change"):
+            first, last = (bisect.bisect_left(tasks, (time, 0)) for time in (start_time, end_time))
+            repeated_count = last - first - len({position for _, position in tasks[first:last]})
+            if repeated_count:
+                yield f"{name} between {start_time:.1f} and {end_time:.1f} repeated {repeated_count} tasks"
+
+    def check_survivable_losses(self) -> Iterator[str]:
+        """After a loss that the status has called survivable, a new checkpoint is acknowledged without the lost."""
+        acknowledgements = self.list_acknowledgements()
+        for _, (start_time, end_time, names, claim) in get_events(self.record.drivers, "claimed_loss"):
+            previous = max((position for _, time, position in acknowledgements if time < start_time), default=0)
+            if not any(time < end_time and position > previous for _, time, position in acknowledgements):
+                yield f"the run did not survive the loss of {names} at {start_time:.1f}, despite the claim {claim}"
+
+    def check_progress(self) -> Iterator[str]:
+        yield from (f"timeout at {time:.1f}: {description}"
+                    for _, (time, description) in get_events(self.record.drivers, "timeout"))
+
     def check_output_files(self) -> Iterator[str]:
         versions = {path: [hash_content(content.encode()) for content in contents]
                     for path, contents in self.model.output_versions.items()}
@@ -125,8 +174,25 @@ class Checker:
         for source, path, content_hash in observations:
             if content_hash not in versions.get(path, []):
                 yield f"{source}: {path} held content that no task of the sequential execution writes"
-        if {path: hashes[-1] for path, hashes in versions.items()} not in self.record.final_outputs.values():
+        last_versions = {path: hashes[-1] for path, hashes in versions.items()}
+        if self.has_ended and last_versions not in self.record.final_outputs.values():
             yield f"no directory holds the last version of all {len(versions)} output files"
+
+    def check_history(self) -> Iterator[str]:
+        expected = dict(enumerate(self.model.history_hashes))
+        observations = [(log.path, dict(hashes)) for log, (_, hashes) in get_events(self.record.commands, "history")]
+        for source, hashes in [*observations, *self.record.final_histories.items()]:
+            yield from (f"{source}: record {index} of the history was {record_hash}, expected {expected.get(index)}"
+                        for index, record_hash in hashes.items() if record_hash != expected.get(index))
+        if self.has_ended and expected and expected not in self.record.final_histories.values():
+            yield f"no directory holds all {len(expected)} records of the history"
+
+    def check_series(self) -> Iterator[str]:
+        expected = "".join(self.model.series_lines)
+        yield from (f"{directory}: series.txt is no prefix of the sequential one"
+                    for directory, content in self.record.final_series.items() if not expected.startswith(content))
+        if self.has_ended and expected and expected not in self.record.final_series.values():
+            yield f"no directory holds all {len(self.model.series_lines)} lines of series.txt"
 
     def list_unrecorded_batches(self) -> set[tuple[float, Path]]:
         """Returns the time and the log of at most one batch of lines for each isolation of a printing node."""
@@ -160,7 +226,7 @@ class Checker:
                 printers[previous_index].append((time, log))
         for index, appearances in printers.items():
             line = self.model.printed_lines[index]
-            if not appearances and self.record.is_complete:
+            if not appearances and self.record.is_complete and self.has_ended:
                 yield f"line {line!r} never appeared"
             # Only the death or the isolation of the printing process may repeat a line.
             appearances = [(time, log) for time, log in appearances if (time, log.path) not in unrecorded_batches]
@@ -173,9 +239,9 @@ class Checker:
         # A negative status is a signal: SIGKILL is an injected fault, and any other is a crash.
         yield from (f"{log.path}: exit status {status}"
                     for log, status in exits if status not in (0, -9, EXIT_STATUS_AFTER_SIGTERM))
-        if all(status != 0 for _, status in exits):
+        if self.has_ended and all(status != 0 for _, status in exits):
             yield "no command exited with status 0"
-        if not any(get_events(self.record.programs, "finish")):
+        if self.has_ended and not any(get_events(self.record.programs, "finish")):
             yield "no program finished"
 
     def check_replay(self) -> Iterator[str]:
@@ -187,8 +253,10 @@ class Checker:
         """Returns the first violations of each check."""
         checks: list[Callable[[], Iterator[str]]] = [
             self.check_stream, self.check_task_inputs, self.check_program_values, self.check_task_counts,
-            self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_output_files,
-            self.check_standard_output, self.check_exit_statuses, self.check_replay]
+            self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_epochs,
+            self.check_minorities, self.check_planned_changes, self.check_survivable_losses, self.check_progress,
+            self.check_output_files, self.check_history, self.check_series, self.check_standard_output,
+            self.check_exit_statuses, self.check_replay]
         return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
 
     def format_summary(self) -> str:
@@ -202,6 +270,8 @@ class Checker:
             "acknowledged positions": len({event[2] for _, event in get_events(commands, "status")} - {0}
                                           | {event[1] for _, event in get_events(programs, "acknowledgement")}),
             "output files": len(self.model.output_versions),
+            "history records": len(self.model.history_hashes),
+            "history observations": sum(len(log.events["history"]) for log in commands),
             "lines expected": len(self.model.printed_lines),
             "lines seen": sum(len(log.events["line"]) for log in commands),
         }
@@ -209,9 +279,9 @@ class Checker:
 
 
 def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0,
-                      required_features: Sequence[str] = ()) -> bool:
+                      required_features: Sequence[str] = (), omitted_checks: Sequence[str] = ()) -> bool:
     checker = Checker(read_record(directories, has_lost_records), clock_skew_seconds)
-    violations = checker.find_violations()
+    violations = {name: messages for name, messages in checker.find_violations().items() if name not in omitted_checks}
     feature_counts = count_features(checker.record, checker.model)
     violations["required features"] = [f"the record has no {name}" for name in required_features
                                        if feature_counts[name] == 0]

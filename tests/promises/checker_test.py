@@ -9,10 +9,13 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from check_record import Checker
 from deployment import STALL_TIMEOUT_SECONDS, Deployment, send_signal
 from feature_counts import count_features
+from forcing import interpolate_forcing, write_forcing
+from observe_command import Observer
 from record import read_record
 
 Event = list[Any]
@@ -26,7 +29,8 @@ class CheckerTest(unittest.TestCase):
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1", "--placement", "static"],
-                                ["--tiles", "8", "--steps", "200", "--task-us", "500", "--grid", "--large-field"])
+                                ["--tiles", "8", "--steps", "200", "--task-us", "500", "--grid", "--large-field",
+                                 "--history", "--series", "--forcing", write_forcing(directory / "forcing", 200, 48)])
         deployment.start_all_commands()
         cls.addClassCleanup(deployment.kill_commands, [0])
         deployment.wait_for_step(70)
@@ -56,6 +60,17 @@ class CheckerTest(unittest.TestCase):
     def append_events(self, path: Path, *events: Event) -> None:
         with path.open("a") as file:
             file.writelines(json.dumps(event) + "\n" for event in events)
+
+    def append_driver_event(self, *event: Any) -> None:
+        self.append_events(self.record / "driver-0.jsonl", list(event))
+
+    def set_history_length(self, record_count: int) -> None:
+        path = self.record / "history.zarr/.zmetadata"
+        content = json.loads(path.read_text())
+        for array in content["metadata"].values():
+            if "shape" in array:
+                array["shape"][0] = record_count
+        path.write_text(json.dumps(content))
 
     def test_accepts_the_original(self) -> None:
         self.assertEqual(self.list_failed_checks(), set())
@@ -129,7 +144,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), set())
 
     def test_rejects_a_task_that_runs_despite_its_predicate(self) -> None:
-        position = Checker(read_record([self.record], False), 0).model.task_digests.index(None)
+        position = Checker(read_record([self.record], False), 0).model.skipped_positions[0]
         self.append_events(min(self.record.glob("program-*.jsonl")), ["task", position, 0, 0])
         self.assertEqual(self.list_failed_checks(), {"check_task_inputs"})
 
@@ -179,6 +194,76 @@ class CheckerTest(unittest.TestCase):
     def test_rejects_a_file_that_was_visible_while_incomplete(self) -> None:
         self.append_events(self.command, ["file", "outputs/latest", "0" * 16])
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_rejects_forcing_of_another_time(self) -> None:
+        with mock.patch("model.interpolate_forcing",
+                        lambda step, element_count: interpolate_forcing(step + (step == 190), element_count)):
+            self.assertIn("check_task_inputs", self.list_failed_checks())
+
+    def test_rejects_a_lost_history_record(self) -> None:
+        self.set_history_length(200 // 7 - 1)
+        self.assertEqual(self.list_failed_checks(), {"check_history"})
+
+    def test_rejects_a_repeated_history_record(self) -> None:
+        shutil.copy(self.record / "history.zarr/mean/9.0", self.record / "history.zarr/mean/10.0")
+        self.assertEqual(self.list_failed_checks(), {"check_history"})
+
+    def test_rejects_a_history_record_that_was_visible_while_incomplete(self) -> None:
+        chunk = self.record / "history.zarr/value/5.0"
+        content = chunk.read_bytes()
+        chunk.write_bytes(content[:-1])
+        observer = Observer(self.record, self.record, [])
+        observer.record_history()
+        observer.log.close()
+        chunk.write_bytes(content)
+        self.assertEqual(self.list_failed_checks(), {"check_history"})
+
+    def test_rejects_a_repeated_or_missing_line_of_the_series(self) -> None:
+        path = self.record / "series.txt"
+        lines = path.read_text().splitlines(keepends=True)
+        for corrupted_lines in (lines[:5] + lines[4:], lines[:-1]):
+            path.write_text("".join(corrupted_lines))
+            self.assertEqual(self.list_failed_checks(), {"check_series"})
+
+    def test_rejects_two_coordinators_of_one_epoch(self) -> None:
+        other_record = self.record / "other"
+        other_record.mkdir()
+        self.append_events(self.command, ["coordinator", 2e9, 100, 10**9])
+        self.append_events(other_record / "command-0.jsonl", ["coordinator", 2e9, 100, 10**9])
+        self.assertEqual(self.list_failed_checks(other_record), {"check_epochs"})
+
+    def test_rejects_an_acknowledgement_of_a_deposed_epoch(self) -> None:
+        self.append_events(self.command, ["coordinator", 2e9, 101, 10**9], ["coordinator", 2e9, 100, 10**9 + 1],
+                           ["coordinator", 2e9, 101, 10**9 + 2])
+        self.assertEqual(self.list_failed_checks(), {"check_epochs"})
+
+    def test_rejects_activity_among_removed_machines(self) -> None:
+        self.append_driver_event("minority", 2e9, 3e9, [self.record.name])
+        self.append_driver_event("minority", 0, 3e9, ["other"])
+        self.assertEqual(self.list_failed_checks(), set())
+        self.append_events(self.command, ["coordinator", 2.5e9, 100, 10**9])
+        self.assertEqual(self.list_failed_checks(), {"check_minorities"})
+        self.replace_events(self.command.name, lambda event: [] if event[0] == "coordinator" else [event])
+        self.append_driver_event("minority", 0, 2e9, [self.record.name])
+        self.assertEqual(self.list_failed_checks(), {"check_minorities"})
+
+    def test_rejects_work_that_a_planned_change_repeats(self) -> None:
+        digest = Checker(read_record([self.record], False), 0).model.task_digests[0]
+        self.append_driver_event("planned_change", 2e9, 3e9, "drain")
+        self.append_events(self.record / "program-0-1.jsonl", ["start", 0], ["task", 0, digest, 2.1e9])
+        self.assertEqual(self.list_failed_checks(), set())
+        self.append_events(self.record / "program-0-2.jsonl", ["start", 0], ["task", 0, digest, 2.2e9])
+        self.assertEqual(self.list_failed_checks(), {"check_planned_changes"})
+
+    def test_rejects_a_claimed_loss_that_no_checkpoint_follows(self) -> None:
+        self.append_driver_event("claimed_loss", 0, 2e9, ["other"], {})
+        self.assertEqual(self.list_failed_checks(), set())
+        self.append_driver_event("claimed_loss", 2e9, 3e9, ["other"], {})
+        self.assertEqual(self.list_failed_checks(), {"check_survivable_losses"})
+
+    def test_rejects_a_timeout_of_the_driver(self) -> None:
+        self.append_driver_event("timeout", 2e9, "expected a checkpoint")
+        self.assertEqual(self.list_failed_checks(), {"check_progress"})
 
     def test_rejects_a_missing_line(self) -> None:
         self.replace_last_event(self.command, "line", lambda event: [])

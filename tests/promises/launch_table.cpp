@@ -42,6 +42,7 @@ class TableBuilder {
       return LaunchDescription{{{0, Privilege::read, {get_window(tile, 1, 2 * tile_size)}}}};
     });
     add_large_field_launches();
+    table_.forcing = {add_index_launch(forcing_field, 2), 1};
     return table_;
   }
 

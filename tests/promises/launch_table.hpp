@@ -16,6 +16,7 @@ constexpr std::size_t temporary_field = 4;  ///< The fields before it live for t
 /// Its tiles are large enough for a checkpoint to skip those that have not been written.
 constexpr std::size_t large_field = 5;
 constexpr std::size_t large_field_stride = 16;  ///< Launches use only the indices that are multiples of it.
+constexpr std::size_t forcing_field = 6;
 
 struct AccessDescription {
   std::size_t field = 0;
@@ -46,7 +47,7 @@ struct Variant {
 struct LaunchTable {
   std::vector<LaunchDescription> launches;
   std::array<LaunchRange, 2> stencil;  ///< By the parity of the step.
-  LaunchRange unaligned, scatter, update, temporary, output, large_reads, large_writes;
+  LaunchRange unaligned, scatter, update, temporary, output, large_reads, large_writes, forcing;
   std::vector<Variant> variants;
 };
 

@@ -7,6 +7,9 @@ import struct
 from collections.abc import Callable
 from typing import Any
 
+from forcing import interpolate_forcing
+from history_reader import hash_history_record
+
 WORD_MASK = 2**64 - 1
 TILE_SIZE = 6
 GRID_WIDTH = 6
@@ -32,18 +35,23 @@ def format_store(step: int, arrays: dict[str, list[float]]) -> str:
 
 class SequentialModel:
     def __init__(self, element_count: int, launches: list[dict[str, Any]]) -> None:
-        self.task_digests: list[int | None] = []  # The inputs of each task, by position; None if it is skipped.
+        self.task_digests: list[int | None] = []  # The inputs of each task, by position; None if it records none.
+        self.skipped_positions: list[int] = []  # Of the tasks whose predicate is false.
         self.grid_points: dict[int, tuple[int, int]] = {}  # The step and the tile of each grid task, by position.
         self.step_values: list[list[int]] = []  # What the waits and reads of each step return.
         self.output_versions: dict[str, list[str]] = {}  # The contents of each path, in program order.
         self.printed_lines: list[str] = []
         self.checkpoint_positions: list[int] = []
+        self.history_hashes: list[str] = []
+        self.series_lines: list[str] = []
         self._launches = launches
         self._element_count = element_count
         self._fields = {field: [0.0] * element_count for field in range(4)}
         self._grids = [[0.0] * element_count for _ in range(2)]  # In row-major order.
         self._results: list[float] = []
         self._total = 0.0
+        self._sums = [0.0] * element_count
+        self._summed_step_count = 0
 
     def run_step(self, calls: list[list[Any]]) -> None:
         values: list[int] = []
@@ -56,12 +64,24 @@ class SequentialModel:
                 case ["launch_on_grid", source, threshold]:
                     for tile in range(self._element_count // TILE_SIZE):
                         if abs(self._total) <= threshold:
+                            self.skipped_positions.append(len(self.task_digests))
                             self.task_digests.append(None)
                         else:
                             self._run_grid_task(self._grids[source], self._grids[1 - source], tile)
                 case ["save_fields", path]:
                     arrays = {"grid": self._grids[0], "unaligned": self._fields[2]}
                     self.output_versions.setdefault(path, []).append(format_store(len(self.step_values), arrays))
+                case ["load_forcing", field]:
+                    self._fields[field] = interpolate_forcing(len(self.step_values), self._element_count)
+                    self._skip_runtime_tasks()
+                case ["add_to_mean", field]:
+                    self._sums = list(map(operator.add, self._sums, self._fields[field]))
+                    self._summed_step_count += 1
+                    self._skip_runtime_tasks()
+                case ["append_fields", field]:
+                    self._append_history_record(self._fields[field])
+                case ["append_to_series"]:
+                    self.series_lines.append(self.printed_lines[-1])
                 case ["reduce", reduction, count]:
                     self._total = functools.reduce(FOLDS[reduction], self._results[-count:])
                     self._results.clear()
@@ -82,6 +102,16 @@ class SequentialModel:
                 case _:
                     raise ValueError(f"unknown call {call}")
         self.step_values.append(values)
+
+    def _skip_runtime_tasks(self) -> None:
+        """The runtime's own tasks have a position for each tile, and record nothing."""
+        self.task_digests += [None] * (self._element_count // TILE_SIZE)
+
+    def _append_history_record(self, values: list[float]) -> None:
+        time = len(self.step_values) + 1
+        means = [total / self._summed_step_count for total in self._sums]
+        self.history_hashes.append(hash_history_record([[time], [time - self._summed_step_count, time], values, means]))
+        self._sums, self._summed_step_count = [0.0] * self._element_count, 0
 
     def _run_grid_task(self, source: list[float], target: list[float], tile: int) -> None:
         position = len(self.task_digests)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs `reprise run` or `reprise node` in a record directory, and records what a user sees of it.
 
-That is standard output, `reprise status`, output files, the report and the exit status. The command must have a
---run-directory option; this script adds --report. Paths in the command must be absolute.
+That is standard output, `reprise status`, output files, the history, the report and the exit status. The command must
+have a --run-directory option; this script adds --report. Paths in the command must be absolute.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import threading
 import time
 from pathlib import Path
 
+from history_reader import hash_history_records
 from record import hash_outputs
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -29,13 +30,15 @@ def list_handovers(log_path: Path) -> list[int]:
 
 
 class Observer:
-    def __init__(self, directory: Path, command: list[str]) -> None:
+    def __init__(self, directory: Path, working_directory: Path, command: list[str]) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
+        self.working_directory = working_directory
         self.command = command
         self.name = directory / f"command-{time.time_ns()}-{os.getpid()}"
         self.log = self.name.with_suffix(".jsonl").open("ab", buffering=0)
         self.file_hashes: dict[str, str] = {}
+        self.history_record_count = 0
 
     def append_event(self, *event: object) -> None:
         self.log.write(json.dumps(event).encode() + b"\n")
@@ -54,6 +57,11 @@ class Observer:
     def get_option(self, name: str) -> str:
         return self.command[self.command.index(name) + 1]
 
+    def is_own_node(self, index: int) -> bool:
+        if "--join" in self.command:
+            return Path(self.get_option("--run-directory"), f"node-{index}").is_dir()
+        return "--index" not in self.command or str(index) == self.get_option("--index")
+
     def record_status(self) -> None:
         run_directory = self.get_option("--run-directory")
         result = subprocess.run([self.command[0], "status", "--json", "--run-directory", run_directory],
@@ -61,20 +69,28 @@ class Observer:
         if result.returncode == 0:
             status = json.loads(result.stdout)
             self.append_event("status", time.time(), status["epoch"], status["last_acknowledged_position"])
-            pids = [node["pid"] for node in status["nodes"]
-                    if "--index" not in self.command or str(node["index"]) == self.get_option("--index")]
-            self.append_event("processes", time.time(), pids)
+            own_nodes = [node for node in status["nodes"] if self.is_own_node(node["index"])]
+            self.append_event("processes", time.time(), [node["pid"] for node in own_nodes])
+            if status["state"] == "running" and any(node["rank"] == 0 for node in own_nodes):
+                self.append_event("coordinator", time.time(), status["epoch"], status["last_acknowledged_position"])
 
     def record_files(self) -> None:
-        for path, content_hash in hash_outputs(self.directory).items() - self.file_hashes.items():
+        for path, content_hash in hash_outputs(self.working_directory).items() - self.file_hashes.items():
             self.file_hashes[path] = content_hash
             self.append_event("file", path, content_hash)
+
+    def record_history(self) -> None:
+        """Reads the new records, and the last one again."""
+        record_count, hashes = hash_history_records(self.working_directory / "history.zarr", self.history_record_count)
+        self.history_record_count = record_count
+        if hashes:
+            self.append_event("history", time.time(), list(hashes.items()))
 
     def run_command(self) -> int:
         report_path = self.name.with_suffix(".report")
         with self.name.with_suffix(".stderr").open("w") as error_file:
             process = subprocess.Popen([*self.command[:2], "--report", str(report_path), *self.command[2:]],
-                                       cwd=self.directory, stdout=subprocess.PIPE, stderr=error_file)
+                                       cwd=self.working_directory, stdout=subprocess.PIPE, stderr=error_file)
         signal.signal(signal.SIGTERM, lambda *_: process.terminate())
         assert process.stdout
         reader = threading.Thread(target=self.record_lines, args=(process.stdout.fileno(),))
@@ -82,6 +98,7 @@ class Observer:
         while process.poll() is None:
             self.record_status()
             self.record_files()
+            self.record_history()
             time.sleep(POLL_INTERVAL_SECONDS)
         reader.join()
         if process.returncode >= 0 and report_path.exists():
@@ -95,10 +112,12 @@ class Observer:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--working-directory", type=Path, help="of the command (default: the record directory)")
     parser.add_argument("record_directory", type=Path)
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
-    return Observer(options.record_directory.resolve(), options.command).run_command()
+    directory = options.record_directory.resolve()
+    return Observer(directory, options.working_directory or directory, options.command).run_command()
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from history_reader import hash_history_records
 from model import format_store
 
 
@@ -30,6 +31,9 @@ class Record:
     commands: list[Log]
     final_outputs: dict[Path, dict[str, str]]  # By node directory and path, a hash of the content.
     is_complete: bool  # No machine was destroyed, and no observer was killed.
+    final_histories: dict[Path, dict[int, str]]  # By node directory and record index, a hash of the record.
+    final_series: dict[Path, str]  # By node directory, the content of series.txt.
+    drivers: list[Log]
 
 
 def hash_content(content: bytes) -> str:
@@ -92,7 +96,12 @@ def read_log(path: Path, parsed_lines: dict[bytes, tuple[str, list[Any]]]) -> Lo
 
 def read_record(directories: list[Path], has_lost_records: bool) -> Record:
     parsed_lines: dict[bytes, tuple[str, list[Any]]] = {}  # All nodes record the same steps.
-    programs, commands = ([read_log(path, parsed_lines) for directory in directories
-                           for path in sorted(directory.glob(f"{kind}-*.jsonl"))] for kind in ("program", "command"))
+    programs, commands, drivers = ([read_log(path, parsed_lines) for directory in directories
+                                    for path in sorted(directory.glob(f"{kind}-*.jsonl"))]
+                                   for kind in ("program", "command", "driver"))
     is_complete = not has_lost_records and all(directory.is_dir() for directory in directories)
-    return Record(programs, commands, {directory: hash_outputs(directory) for directory in directories}, is_complete)
+    histories = {directory: hash_history_records(directory / "history.zarr")[1] for directory in directories}
+    series = {directory: (directory / "series.txt").read_text(errors="replace") for directory in directories
+              if (directory / "series.txt").exists()}
+    return Record(programs, commands, {directory: hash_outputs(directory) for directory in directories}, is_complete,
+                  histories, series, drivers)

@@ -18,6 +18,7 @@ using reprise::Privilege;
 
 struct Options {
   std::string record_directory;
+  std::string forcing_pattern;
   std::size_t tile_count = 16;
   std::uint64_t step_count = 1000;
   std::uint64_t statistics_step_count = UINT64_MAX;
@@ -26,6 +27,8 @@ struct Options {
   bool has_loop_state = false;
   bool has_grid = false;
   bool has_large_field = false;
+  bool has_history = false;
+  bool has_series = false;
 };
 
 struct TaskEnvironment {
@@ -133,6 +136,8 @@ class Recorder {
                   &runtime_.define_task("second", run_task<1>, &environment_, reprise::element_type_of<double>)};
     for (const LaunchDescription& launch : table_.launches) subsets_.push_back(create_subsets(launch));
     if (options.has_grid) create_grid();
+    if (options.has_history) mean_ = runtime_.create_mean("mean", tiles_);
+    if (!options.forcing_pattern.empty()) fields_[forcing_field] = runtime_.create_field<double>("wind", tiles_);
     if (!options.has_large_field) return;
     large_tiles_ = runtime_.create_partition(element_count * large_field_stride, options.tile_count);
     fields_[large_field] = runtime_.create_field<double>("large", large_tiles_);
@@ -141,6 +146,7 @@ class Recorder {
   void run_steps() {
     for (std::uint64_t step = 0; step < options_.step_count; ++step) {
       if (options_.has_loop_state) runtime_.register_loop_state(step, position_, total_, acknowledgement_);
+      update_step_count();
       calls_ = values_ = Json::array();
       issue_step(step);
       environment_.log.append_event({"step", step, calls_, values_});
@@ -154,6 +160,20 @@ class Recorder {
   }
 
  private:
+  /// A driver ends the run with the file `step-count`, which it writes long before any process reaches that step.
+  void update_step_count() {
+    // Through the C library, the file would be an input of the run.
+    const std::string path = options_.record_directory + "/step-count";
+    const int descriptor = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return;
+    std::array<char, 32> text{};
+    const ssize_t size = read(descriptor, text.data(), text.size() - 1);
+    close(descriptor);
+    if (size <= 0 || std::stoull(text.data()) == options_.step_count) return;
+    options_.step_count = std::stoull(text.data());
+    environment_.log.append_event({"step_count", options_.step_count});
+  }
+
   std::vector<reprise::Handle> create_subsets(const LaunchDescription& launch) {
     std::vector<reprise::Handle> handles;
     for (const AccessDescription& access : launch.accesses) {
@@ -197,6 +217,25 @@ class Recorder {
                          {{"step", static_cast<std::int64_t>(step)}});
   }
 
+  /// The model's time is the step, in seconds.
+  void launch_with_forcing(std::uint64_t step) {
+    calls_.push_back({"load_forcing", forcing_field});
+    runtime_.load_forcing(options_.forcing_pattern, {{"wind", fields_[forcing_field]}}, tiles_,
+                          static_cast<double>(step));
+    position_ += options_.tile_count;
+    launch_range(table_.forcing);
+  }
+
+  /// The interval between records is coprime to that between requested checkpoints, so those hold partial means.
+  void update_history(std::uint64_t step) {
+    calls_.push_back({"add_to_mean", 1});
+    runtime_.add_to_mean(mean_, fields_[1], tiles_, 1);
+    position_ += options_.tile_count;
+    if (step % 7 != 6) return;
+    calls_.push_back({"append_fields", 0});
+    runtime_.append_fields("history.zarr", {{"value", fields_[0]}, {"mean", mean_}}, static_cast<double>(step + 1));
+  }
+
   /// Between two checkpoints, a few tiles are written, and each mostly in only one way.
   void use_large_field(std::uint64_t step, std::uint64_t choice) {
     const std::size_t tile = (choice >> 24) % options_.tile_count;
@@ -232,6 +271,8 @@ class Recorder {
     if (options_.has_grid) launch_on_grid(step);
     if (options_.has_grid && step % 29 == 28) save_store(step);
     if (options_.has_large_field) use_large_field(step, choice);
+    if (!options_.forcing_pattern.empty()) launch_with_forcing(step);
+    if (options_.has_history) update_history(step);
     if (step % 10 == 9) run_data_dependent_loop(step);
     if (step % 23 == 22) exchange_tile(choice % temporary_field, (choice >> 8) % options_.tile_count);
     if (step % 19 == 18) {
@@ -311,6 +352,10 @@ class Recorder {
     const std::string line = "step " + std::to_string(step) + " total " + std::to_string(wait_for_total());
     calls_.push_back({"print"});
     std::cout << line << '\n';
+    if (!options_.has_series) return;
+    calls_.push_back({"append_to_series"});
+    if (!(std::ofstream("series.txt", std::ios::app) << line << '\n' << std::flush))
+      throw std::runtime_error("cannot append to series.txt");
   }
 
   std::vector<double> read_range(std::size_t field, std::size_t begin, std::size_t end) {
@@ -348,7 +393,8 @@ class Recorder {
   reprise::Runtime runtime_;
   reprise::Partition tiles_;
   reprise::Partition large_tiles_;
-  std::array<reprise::Field<double>, large_field + 1> fields_;
+  std::array<reprise::Field<double>, forcing_field + 1> fields_;
+  reprise::Field<double> mean_;
   std::array<const reprise::TaskType*, 2> functions_{};
   reprise::Partition grid_;
   std::array<reprise::Field<double>, 2> grid_fields_;
@@ -375,6 +421,9 @@ int run_recorder(int argument_count, char** arguments) {
   app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
   app.add_flag("--grid", options.has_grid, "Add stores, and predicated tasks with ghost cells and uneven durations");
   app.add_flag("--large-field", options.has_large_field, "Add a field whose tiles are large and rarely written");
+  app.add_flag("--history", options.has_history, "Append values and means to history.zarr");
+  app.add_flag("--series", options.has_series, "Append each printed line to series.txt, outside tasks");
+  app.add_option("--forcing", options.forcing_pattern, "The pattern of the files that forcing.py writes");
   CLI11_PARSE(app, argument_count, arguments);
   Recorder(options).run_steps();
   return 0;
