@@ -391,7 +391,8 @@ class Driver:
 def configure_run(pool: MachinePool, directory: Path, generator: random.Random) -> None:
     pool.run_options = ["--spares", generator.choice("012"), "--option", "may_spin=false",
                         "--checkpoint-interval", generator.choice(["0.3", "1"]),
-                        "--standby", generator.choice(["auto", "follower"]), "--workers", generator.choice("13")]
+                        "--standby", generator.choice(["auto", "follower"]), "--workers", generator.choice("13"),
+                        "--option", "is_compilation_forced=true"]
     pool.recorder_options = ["--tiles", str(TILE_COUNT), "--steps", str(MAX_STEP_COUNT), "--task-us", "1000",
                              "--seed", str(generator.randrange(1000)), "--history", "--series", "--forcing",
                              write_forcing(directory / "forcing", MAX_STEP_COUNT, TILE_COUNT * TILE_SIZE)]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Resizes, drains, kills and pauses the nodes of a `reprise run` with several workers, and checks the record."""
+"""Resizes, drains, kills and pauses the nodes of a `reprise run` with compiled schedules, and checks the record."""
 
 import argparse
 import contextlib
@@ -122,7 +122,7 @@ def main() -> int:
     generator = random.Random(options.seed)
     directory = Path(tempfile.mkdtemp(prefix=f"reprise-resizes-{options.seed}-"))
     run_options = ["--workers", generator.choice("234"), "--spares", generator.choice("01"),
-                   "--option", "may_spin=false", "--checkpoint-interval", "0.5"]
+                   "--option", "may_spin=false", "--option", "is_compilation_forced=true", "--checkpoint-interval", "0.5"]
     recorder_options = ["--tiles", str(TILE_COUNT), "--steps", str(MAX_STEP_COUNT), "--seed", str(options.seed),
                         "--history", "--series", "--forcing",
                         write_forcing(directory / "forcing", MAX_STEP_COUNT, TILE_COUNT * TILE_SIZE)]
