@@ -394,9 +394,11 @@ def configure_run(pool: MachinePool, directory: Path, generator: random.Random) 
                         "--standby", generator.choice(["auto", "follower"]), "--workers", generator.choice("13"),
                         "--option", "is_compilation_forced=true"]
     pool.recorder_options = ["--tiles", str(TILE_COUNT), "--steps", str(MAX_STEP_COUNT), "--task-us", "1000",
-                             "--seed", str(generator.randrange(1000)), "--history", "--series", "--forcing",
+                             "--seed", str(generator.randrange(1000)), "--history", "--forcing",
                              write_forcing(directory / "forcing", MAX_STEP_COUNT, TILE_COUNT * TILE_SIZE)]
-    pool.recorder_options += [flag for flag in ("--loop-state", "--grid", "--large-field") if generator.random() < 0.5]
+    # With --series, a resume does not jump to the loop state.
+    pool.recorder_options += generator.choice([["--series"], ["--loop-state"], ["--series", "--loop-state"]])
+    pool.recorder_options += [flag for flag in ("--grid", "--large-field") if generator.random() < 0.5]
     pool.recorder_options += generator.choice([[], ["--statistics-steps", "100"]])
 
 

@@ -122,11 +122,12 @@ def main() -> int:
     generator = random.Random(options.seed)
     directory = Path(tempfile.mkdtemp(prefix=f"reprise-resizes-{options.seed}-"))
     run_options = ["--workers", generator.choice("234"), "--spares", generator.choice("01"),
-                   "--option", "may_spin=false", "--option", "is_compilation_forced=true", "--checkpoint-interval", "0.5"]
+                   "--option", "may_spin=false", "--option", "is_compilation_forced=true",
+                   "--checkpoint-interval", "0.5"]
     recorder_options = ["--tiles", str(TILE_COUNT), "--steps", str(MAX_STEP_COUNT), "--seed", str(options.seed),
-                        "--history", "--series", "--forcing",
+                        "--history", "--forcing",
                         write_forcing(directory / "forcing", MAX_STEP_COUNT, TILE_COUNT * TILE_SIZE)]
-    recorder_options += [flag for flag in ("--loop-state", "--grid") if generator.random() < 0.5]
+    recorder_options += [generator.choice(["--series", "--loop-state"]), *generator.choice([[], ["--grid"]])]
     print(f"{directory} is kept if the check fails\n", *run_options, "--", *recorder_options, flush=True)
     deployment = Deployment(directory, options.build_directory.resolve(), 4, None, run_options, recorder_options)
     driver = Driver(deployment, options.seed)
