@@ -83,7 +83,7 @@ class MachinePool:
             self.get_record_directory(machine).mkdir(parents=True)
             (machine.directory / "record").symlink_to(self.get_record_directory(machine).name)
             for name in ("outputs", "history.zarr", "series.txt"):
-                (self.get_record_directory(machine) / name).symlink_to(f"../disk/work/{name}")
+                (self.get_record_directory(machine) / name).symlink_to(f"../disk/case/{name}")
         for machine in self.listed_machines:
             machine.host_options = ["--hosts", ",".join(self.network.hosts[:listed_count]),
                                     "--index", str(machine.number)]
@@ -96,13 +96,13 @@ class MachinePool:
                 "sh", f"machine{machine.number}", str(machine.directory), str(self.mount_point)]
 
     def start_node(self, machine: Machine, *options: str) -> None:
-        (machine.directory / "disk/work").mkdir(parents=True, exist_ok=True)
+        (machine.directory / "disk/case").mkdir(parents=True, exist_ok=True)
         self.network.run_script(-1, f"ip link set port{machine.number} up")
         record_directory = str(self.mount_point / "record")
         domain_options = ["--failure-domain", machine.domain] if machine.domain else []
         machine.observer = subprocess.Popen(
             [*self.get_wrapper(machine), sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")),
-             "--working-directory", str(self.mount_point / "disk/work"), record_directory,
+             "--working-directory", str(self.mount_point / "disk/case"), "--worker-poll-seconds", "1", record_directory,
              self.reprise, "node", *machine.host_options, *domain_options, *self.run_options, *options,
              "--secret-file", str(self.secret_path), "--run-directory", str(self.mount_point / "disk/run"),
              "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])

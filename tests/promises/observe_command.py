@@ -30,7 +30,8 @@ def list_handovers(log_path: Path) -> list[int]:
 
 
 class Observer:
-    def __init__(self, directory: Path, working_directory: Path, command: list[str]) -> None:
+    def __init__(self, directory: Path, working_directory: Path, command: list[str],
+                 worker_poll_seconds: float = POLL_INTERVAL_SECONDS) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
         self.working_directory = working_directory
@@ -39,6 +40,8 @@ class Observer:
         self.log = self.name.with_suffix(".jsonl").open("ab", buffering=0)
         self.file_hashes: dict[str, str] = {}
         self.history_record_count = 0
+        self.worker_poll_seconds = worker_poll_seconds
+        self.is_coordinator = False
 
     def append_event(self, *event: object) -> None:
         self.log.write(json.dumps(event).encode() + b"\n")
@@ -71,7 +74,8 @@ class Observer:
             self.append_event("status", time.time(), status["epoch"], status["last_acknowledged_position"])
             own_nodes = [node for node in status["nodes"] if self.is_own_node(node["index"])]
             self.append_event("processes", time.time(), [node["pid"] for node in own_nodes])
-            if status["state"] == "running" and any(node["rank"] == 0 for node in own_nodes):
+            self.is_coordinator = any(node["rank"] == 0 for node in own_nodes)
+            if status["state"] == "running" and self.is_coordinator:
                 self.append_event("coordinator", time.time(), status["epoch"], status["last_acknowledged_position"])
 
     def record_files(self) -> None:
@@ -95,8 +99,11 @@ class Observer:
         assert process.stdout
         reader = threading.Thread(target=self.record_lines, args=(process.stdout.fileno(),))
         reader.start()
+        next_poll_time = 0.0
         while process.poll() is None:
-            self.record_status()
+            if self.is_coordinator or time.monotonic() >= next_poll_time:
+                next_poll_time = time.monotonic() + self.worker_poll_seconds
+                self.record_status()
             self.record_files()
             self.record_history()
             time.sleep(POLL_INTERVAL_SECONDS)
@@ -113,11 +120,14 @@ class Observer:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--working-directory", type=Path, help="of the command (default: the record directory)")
+    parser.add_argument("--worker-poll-seconds", type=float, default=POLL_INTERVAL_SECONDS,
+                        help="between two calls of reprise status while the node is not the coordinator")
     parser.add_argument("record_directory", type=Path)
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     directory = options.record_directory.resolve()
-    return Observer(directory, options.working_directory or directory, options.command).run_command()
+    return Observer(directory, options.working_directory or directory, options.command,
+                    options.worker_poll_seconds).run_command()
 
 
 if __name__ == "__main__":
