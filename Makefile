@@ -3,7 +3,7 @@ CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 FURTHER_STAGES ?=
 
-CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
+CONFIGURE = cmake -G Ninja --log-level=WARNING -DREPRISE_UNITY_TESTS=ON $(CMAKE_FLAGS)
 STAGE = scripts/run-stage.sh $@
 # Leaves the cores to the tests of another configuration whenever those need them.
 IN_BACKGROUND = chrt --idle 0

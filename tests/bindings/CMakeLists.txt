@@ -19,7 +19,7 @@ foreach(extension c f90)
   set_target_properties(predicate_program_${extension} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 reprise_add_test(bindings_predicate_test SOURCES predicate_test.cpp
-                 DEPENDS reprise_cli predicate_program_c predicate_program_f90)
+                 DEPENDS reprise_cli predicate_program_c predicate_program_f90 GROUP bindings_program_tests)
 
 foreach(source grid_program.c grid_program.f90 strip_program.c strip_program.f90)
   string(REPLACE . _ program ${source})
@@ -28,7 +28,8 @@ foreach(source grid_program.c grid_program.f90 strip_program.c strip_program.f90
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 reprise_add_test(bindings_grid_test SOURCES grid_test.cpp
-                 DEPENDS reprise_cli grid_program_c grid_program_f90 strip_program_c strip_program_f90)
+                 DEPENDS reprise_cli grid_program_c grid_program_f90 strip_program_c strip_program_f90
+                 GROUP bindings_program_tests)
 
 add_executable(array_program array_program.f90)
 target_link_libraries(array_program PRIVATE reprise::reprise)

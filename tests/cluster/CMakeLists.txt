@@ -7,12 +7,14 @@ endforeach()
 reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp fast_recovery_test.cpp
                  output_tracker_test.cpp state_file_test.cpp
                  failure_domains_test.cpp spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
-                 LIBRARIES reprise_cluster LABEL sanitize)
-reprise_add_test(output_branch_test SOURCES output_branch_test.cpp LIBRARIES reprise_commands)
+                 LIBRARIES reprise_cluster LABEL sanitize GROUP cluster_logic_tests)
+reprise_add_test(output_branch_test SOURCES output_branch_test.cpp LIBRARIES reprise_commands
+                 GROUP cluster_library_tests)
 reprise_add_test(epoch_search_test SOURCES epoch_member_test.cpp epoch_search_test.cpp peers_test.cpp
-                 LIBRARIES reprise_cluster reprise_simulator)
-reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system)
+                 LIBRARIES reprise_cluster reprise_simulator GROUP cluster_library_tests)
+reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system GROUP cluster_library_tests)
 reprise_add_test(command_test SOURCES command_test.cpp standard_output_test.cpp
-                 DEPENDS reprise_cli step_program counter_program)
-reprise_add_test(wrapper_script_test SOURCES wrapper_script_test.cpp DEPENDS reprise_cli step_program)
-reprise_add_test(resized_tile_map_test SOURCES resized_tile_map_test.cpp LABEL sanitize)
+                 DEPENDS reprise_cli step_program counter_program GROUP cluster_command_tests)
+reprise_add_test(wrapper_script_test SOURCES wrapper_script_test.cpp DEPENDS reprise_cli step_program
+                 GROUP cluster_command_tests)
+reprise_add_test(resized_tile_map_test SOURCES resized_tile_map_test.cpp LABEL sanitize GROUP cluster_logic_tests)

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <optional>
 
 #include "support/reprise_run.hpp"
 
@@ -22,12 +23,32 @@ inline nlohmann::json read_status(const std::filesystem::path& run_directory) {
   return result.exit_status == 0 ? nlohmann::json::parse(result.standard_output) : nlohmann::json();
 }
 
+/// The contents of the files from which `reprise status` reads.
+inline std::string read_status_files(const std::filesystem::path& run_directory) {
+  std::ostringstream contents;
+  const auto append_file = [&](const std::filesystem::path& directory) {
+    std::string text;
+    std::getline(std::ifstream(directory / "status.json"), text, '\0');
+    contents << text;
+  };
+  append_file(run_directory);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(run_directory, error), end; !error && entry != end;
+       entry.increment(error))
+    append_file(entry->path());
+  return contents.str();
+}
+
 /// Returns the first status that satisfies `predicate`. Throws if the run ends first.
 template <class Predicate>
 nlohmann::json wait_for_status(const std::filesystem::path& run_directory, const Predicate& predicate) {
   nlohmann::json status;
   bool is_satisfied = false;
+  std::optional<std::string> files;
   wait_until([&] {
+    // Starting the command without a pause would take half a core.
+    wait_until([&] { return read_status_files(run_directory) != files; }, std::chrono::milliseconds(250));
+    files = read_status_files(run_directory);
     status = read_status(run_directory);
     if (status.is_null()) return false;
     is_satisfied = predicate(status);

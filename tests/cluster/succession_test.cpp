@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace reprise::cluster {
+namespace reprise::cluster::succession_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -106,4 +106,4 @@ TEST(Succession, ContinuesFromTheNewestRecordAndLineCountOfAnyPromise) {
 }
 
 }  // namespace
-}  // namespace reprise::cluster
+}  // namespace reprise::cluster::succession_test

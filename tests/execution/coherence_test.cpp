@@ -7,7 +7,7 @@
 #include <bitset>
 #include <random>
 
-namespace reprise::testing {
+namespace reprise::testing::coherence_test {
 namespace {
 
 constexpr std::size_t tile_count = 50, copy_count = 3 * tile_count, recording_count = 4;
@@ -104,4 +104,4 @@ TEST_P(CoherenceModel, ALoopKeepsItsMasksAndStillChecksEachCopy) {
 INSTANTIATE_TEST_SUITE_P(, CoherenceModel, ::testing::Range(0, 8));
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::coherence_test

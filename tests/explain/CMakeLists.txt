@@ -11,9 +11,12 @@ foreach(program overrun_in_c overrun_in_fortran unusual_names blow_up progress_i
 endforeach()
 
 foreach(name stream profile checked checked_grid wait_time scan_state)
-  reprise_add_test(explain_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness reprise_explain LABEL sanitize)
+  reprise_add_test(explain_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness reprise_explain LABEL sanitize
+                   GROUP explain_tests)
 endforeach()
 reprise_add_test(explain_command_test SOURCES command_test.cpp PROCESSORS 2
-                 DEPENDS reprise_cli coastal reprise-bench overrun_in_c overrun_in_fortran unusual_names)
+                 DEPENDS reprise_cli coastal reprise-bench overrun_in_c overrun_in_fortran unusual_names
+                 GROUP explain_command_tests)
 reprise_add_test(explain_watch_test SOURCES finite_check_test.cpp progress_test.cpp LIBRARIES reprise_commands PROCESSORS 2
-                 DEPENDS reprise_cli coastal reprise-bench blow_up progress_in_c progress_in_fortran)
+                 DEPENDS reprise_cli coastal reprise-bench blow_up progress_in_c progress_in_fortran
+                 GROUP explain_command_tests)

@@ -8,7 +8,7 @@
 #include "explain/report.hpp"
 #include "explain/timeline.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::profile_test {
 namespace {
 
 using explain::Activity;
@@ -177,4 +177,4 @@ TEST(CriticalPath, StaysOnAReceiverThatWasBusyUntilItPolled) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::profile_test

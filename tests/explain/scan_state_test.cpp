@@ -7,7 +7,7 @@
 #include "runtime/harness.hpp"
 #include "support/random_tile_maps.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::scan_state_test {
 namespace {
 
 constexpr std::size_t tile_count = 6;
@@ -76,4 +76,4 @@ TEST(ScanState, NoticesNansInATileThatReturns) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::scan_state_test

@@ -4,7 +4,7 @@
 #include "cluster/follower_schedule.hpp"
 #include "faults/fault_run.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::standby_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -238,4 +238,4 @@ TEST(DivergingStandby, IsReplacedByANewProcess) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::standby_test

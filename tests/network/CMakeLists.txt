@@ -5,5 +5,7 @@ set_target_properties(transport_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${
 target_link_libraries(transport_benchmark PRIVATE reprise reprise_internal)
 
 add_library(bit_flip_preload MODULE bit_flip_preload.cpp)
-reprise_add_test(corruption_test SOURCES corruption_test.cpp DEPENDS bit_flip_preload reprise_cli step_program)
-reprise_add_test(tls_policy_test SOURCES tls_policy_test.cpp DEPENDS reprise_cli step_program)
+reprise_add_test(corruption_test SOURCES corruption_test.cpp DEPENDS bit_flip_preload reprise_cli step_program
+                 GROUP network_command_tests)
+reprise_add_test(tls_policy_test SOURCES tls_policy_test.cpp DEPENDS reprise_cli step_program
+                 GROUP network_command_tests)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from deployment import STALL_TIMEOUT_SECONDS, list_descendants, send_signal, wait_until
+from deployment import STALL_TIMEOUT_SECONDS, list_descendants, send_signal, wait_for_status_change
 from record import hash_content
 
 # The node, whether the fault includes its agent, and the signal.
@@ -41,7 +41,7 @@ class Run:
             status = self.get_status()
             return self.process.poll() is not None or (status["state"] == "running" and condition(status))
 
-        if not wait_until(is_ready, STALL_TIMEOUT_SECONDS):
+        if not wait_for_status_change(is_ready, [self.directory / "run"]):
             raise TimeoutError(f"the status after {STALL_TIMEOUT_SECONDS} s is {self.get_status()}")
         return self.process.poll() is None
 

@@ -26,6 +26,23 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
     return True
 
 
+def wait_for_status_change(condition: Callable[[], bool], run_directories: list[Path]) -> bool:
+    """As `wait_until`, for a `condition` that starts `reprise status`, which would take a core without a pause."""
+    def read_status_files() -> list[bytes]:
+        with contextlib.suppress(OSError):
+            return [path.read_bytes() for directory in run_directories
+                    for path in (*directory.glob("status.json"), *directory.glob("node-*/status.json"))]
+        return []
+
+    deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+    while time.monotonic() <= deadline:
+        contents = read_status_files()
+        if condition():
+            return True
+        wait_until(lambda: read_status_files() != contents, 0.25)
+    return False
+
+
 def list_descendants(root_pid: int) -> dict[int, str]:
     """Returns the command line of each descendant, parents first."""
     listing = subprocess.check_output(["ps", "-e", "-ww", "-o", "pid=,ppid=,args="], text=True, errors="replace")
@@ -74,6 +91,32 @@ class BridgedNetwork:
                                         f"dev port{machine}" for machine in range(len(self.hosts))))
 
 
+class ProgramLog:
+    """Follows the log of one process of the recorder."""
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+        self.offset = 0
+        self.modification_time = 0.0
+        self.has_tasks = False
+        self.step = 0
+
+    def read_new_lines(self) -> None:
+        status = os.stat(self.path)
+        self.modification_time = status.st_mtime
+        if status.st_size == self.offset:
+            return
+        with open(self.path, "rb") as file:
+            file.seek(self.offset)
+            content = file.read()
+        lines = content[:content.rfind(b"\n") + 1]
+        self.offset += len(lines)
+        self.has_tasks |= b'["task",' in lines
+        _, separator, members = lines.rpartition(b'["step",')
+        if separator:
+            self.step = int(members.partition(b",")[0])
+
+
 class Deployment:
     """With a network, each node has an observed `reprise node`. Without, one observed `reprise run` has all nodes."""
 
@@ -89,6 +132,7 @@ class Deployment:
         self.has_wrapper_script = False
         self.record_directories = [directory / f"record-{index}" for index in range(node_count if network else 1)]
         self.observers: dict[int, subprocess.Popen[bytes]] = {}
+        self.program_logs: dict[str, ProgramLog] = {}
         self.secret_path = directory / "secret"
         self.secret_path.touch(0o600)
         self.secret_path.write_text(secrets.token_hex())
@@ -185,10 +229,13 @@ class Deployment:
         """The highest step that the latest program with tasks in any directory has recorded. Followers have none."""
         steps = [0]
         for directory in self.record_directories:
-            paths = sorted(directory.glob("program-*.jsonl"), key=lambda path: path.stat().st_mtime, reverse=True)
-            content = next((content for content in map(Path.read_bytes, paths) if b'["task",' in content), b"")
-            tail = content.rpartition(b'["step",')[2]
-            steps += [int(number) for number in tail[:20].split(b",")[:1] if number.isdigit() and b"\n" in tail]
+            logs = [self.program_logs.setdefault(entry.path, ProgramLog(entry.path))
+                    for entry in (os.scandir(directory) if directory.exists() else [])
+                    if entry.name.startswith("program-") and entry.name.endswith(".jsonl")]
+            for log in logs:
+                log.read_new_lines()
+            latest = max((log for log in logs if log.has_tasks), key=lambda log: log.modification_time, default=None)
+            steps.append(latest.step if latest else 0)
         return max(steps)
 
     def has_finished(self) -> bool:

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from comparison_test import FAULTS, PARALLEL_OPTIONS, Run
-from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_until
+from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_for_status_change
 
 SEEDS = os.environ.get("FILE_PROGRAM_SEEDS", "1").split()
 MACHINE_COUNT = 5
@@ -77,7 +77,7 @@ class Machines:
             index, status = self.find_coordinator()
             return bool(status["last_acknowledged_position"] > position and self.processes[index].poll() is None)
 
-        if not wait_until(has_checkpoint, STALL_TIMEOUT_SECONDS):
+        if not wait_for_status_change(has_checkpoint, [directory / "run" for directory in self.directories]):
             raise TimeoutError(f"no running coordinator has a checkpoint after {position}")
         index, status = self.find_coordinator()
         self.kill_machine(index)

@@ -6,7 +6,7 @@
 
 #include "runtime/modes.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::declaration_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -197,4 +197,4 @@ TEST_P(Declarations, ASplittableTaskWithoutCommonRowsIsRefused) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::declaration_test

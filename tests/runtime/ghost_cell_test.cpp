@@ -10,7 +10,7 @@
 #include "support/random_tile_maps.hpp"
 #include "support/temporary_directory.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::ghost_cell_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -377,4 +377,4 @@ TEST_P(GhostCells, MisuseIsRefused) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::ghost_cell_test

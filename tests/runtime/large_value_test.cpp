@@ -4,7 +4,7 @@
 #include "runtime/memory_checkpoints.hpp"
 #include "stream/checkpoint_metadata.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::large_value_test {
 namespace {
 
 constexpr std::size_t element_count = 1'200'000;
@@ -54,4 +54,4 @@ TEST(LargeValues, FollowTheMessagePackDocumentOfACheckpoint) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::large_value_test

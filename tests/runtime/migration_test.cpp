@@ -12,7 +12,7 @@
 #include "stream/checkpoint_metadata.hpp"
 #include "support/random_tile_maps.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::migration_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -339,4 +339,4 @@ TEST(Migration, DoesNotHideADivergence) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::migration_test

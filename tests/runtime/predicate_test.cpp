@@ -5,7 +5,7 @@
 #include "runtime/modes.hpp"
 #include "support/temporary_directory.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::predicate_test {
 namespace {
 
 using ::testing::Each;
@@ -168,4 +168,4 @@ TEST(PredicatedLaunchOnSeveralNodes, ThresholdThatDiffersBetweenNodesIsADivergen
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::predicate_test

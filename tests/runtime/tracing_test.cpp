@@ -3,7 +3,7 @@
 
 #include "runtime/ring.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::tracing_test {
 namespace {
 
 constexpr std::size_t warm_up_step_count = 40;
@@ -305,4 +305,4 @@ TEST(Tracing, CountersCrossPowersOfTwoDuringReplay) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::tracing_test

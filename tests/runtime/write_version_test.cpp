@@ -7,7 +7,7 @@
 #include "runtime/seeds.hpp"
 #include "support/random_tile_maps.hpp"
 
-namespace reprise::testing {
+namespace reprise::testing::write_version_test {
 namespace {
 
 /// Expects that each checkpoint of `program` equals that of the sequential mode. Returns their counts of reused tiles.
@@ -67,4 +67,4 @@ TEST(WriteVersions, GiveTheSequentialCheckpointsOfRandomPrograms) {
 }
 
 }  // namespace
-}  // namespace reprise::testing
+}  // namespace reprise::testing::write_version_test

@@ -13,6 +13,12 @@ find_package(CLI11 REQUIRED)
 file(GLOB cluster_simulation_sources CONFIGURE_DEPENDS cluster/*.cpp)
 add_executable(simulate_cluster ${cluster_simulation_sources})
 set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+set_target_properties(reprise_simulator simulate_cluster PROPERTIES UNITY_BUILD ${REPRISE_UNITY_TESTS}
+                      UNITY_BUILD_BATCH_SIZE 12)
+if(REPRISE_UNITY_TESTS)
+  # GCC takes the included sources for headers.
+  target_compile_options(simulate_cluster PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
 target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)
 
 reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster COST 30)
