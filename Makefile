@@ -9,8 +9,9 @@ STAGE = scripts/run-stage.sh $@
 IN_BACKGROUND = chrt --idle 0
 # The sanitizers' tests wait for their builds. So the builds hold this lock, and clang-tidy starts when they have ended.
 BUILD_LOCK = CMakeLists.txt
+TEST_JOBS = $(JOBS)
 # The tests of the release build have timeouts that those of the sanitizers would break, so a lock keeps them apart.
-RUN_TESTS = flock $(1) --close Makefile $(STAGE) $(2) scripts/run-tests.sh $(3) --parallel $(JOBS) $(CTEST_FLAGS)
+RUN_TESTS = flock $(1) --close Makefile $(STAGE) $(2) scripts/run-tests.sh $(3) --parallel $(TEST_JOBS) $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
@@ -47,6 +48,8 @@ build-release: test-packages
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
 	$(STAGE) ninja -C build -j $(JOBS) -k 0 --quiet
 
+# These tests use less than half of the cores that they reserve, since most wait for timers.
+test-release: TEST_JOBS = $(shell echo $$(($(JOBS) * 4 / 3)))
 test-release: build-release
 	$(call RUN_TESTS,--exclusive,,build)
 
