@@ -15,10 +15,8 @@ add_executable(simulate_cluster ${cluster_simulation_sources})
 set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 set_target_properties(reprise_simulator simulate_cluster PROPERTIES UNITY_BUILD ${REPRISE_UNITY_TESTS}
                       UNITY_BUILD_BATCH_SIZE 12)
-if(REPRISE_UNITY_TESTS)
-  # GCC takes the included sources for headers.
-  target_compile_options(simulate_cluster PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
-endif()
+# In an included source, GCC warns of its members whose types are in an unnamed namespace.
+set_source_files_properties(cluster/simulated_cluster.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)
 
 reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster COST 30)
