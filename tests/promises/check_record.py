@@ -160,6 +160,11 @@ class Checker:
             if not any(time < end_time and position > previous for _, time, position in acknowledgements):
                 yield f"the run did not survive the loss of {names} at {start_time:.1f}, despite the claim {claim}"
 
+    def check_kept_checkpoint(self) -> Iterator[str]:
+        yield from (f"the export of the first checkpoint differs from sequential execution: {str(fields)[:200]}"
+                    for _, (fields,) in get_events(self.record.drivers, "export")
+                    if fields != self.model.first_checkpoint_fields)
+
     def check_progress(self) -> Iterator[str]:
         yield from (f"timeout at {time:.1f}: {description}"
                     for _, (time, description) in get_events(self.record.drivers, "timeout"))
@@ -255,8 +260,8 @@ class Checker:
             self.check_stream, self.check_task_inputs, self.check_program_values, self.check_task_counts,
             self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_epochs,
             self.check_minorities, self.check_planned_changes, self.check_survivable_losses, self.check_progress,
-            self.check_output_files, self.check_history, self.check_series, self.check_standard_output,
-            self.check_exit_statuses, self.check_replay]
+            self.check_kept_checkpoint, self.check_output_files, self.check_history, self.check_series,
+            self.check_standard_output, self.check_exit_statuses, self.check_replay]
         return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
 
     def format_summary(self) -> str:

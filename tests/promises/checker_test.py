@@ -261,6 +261,14 @@ class CheckerTest(unittest.TestCase):
         self.append_driver_event("claimed_loss", 2e9, 3e9, ["other"], {})
         self.assertEqual(self.list_failed_checks(), {"check_survivable_losses"})
 
+    def test_rejects_a_kept_checkpoint_with_a_wrong_bit(self) -> None:
+        fields = Checker(read_record([self.record], False), 0).model.first_checkpoint_fields
+        self.append_driver_event("export", fields)
+        self.assertEqual(self.list_failed_checks(), set())
+        fields[3][-1] ^= 1
+        self.append_driver_event("export", fields)
+        self.assertEqual(self.list_failed_checks(), {"check_kept_checkpoint"})
+
     def test_rejects_a_timeout_of_the_driver(self) -> None:
         self.append_driver_event("timeout", 2e9, "expected a checkpoint")
         self.assertEqual(self.list_failed_checks(), {"check_progress"})

@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import math
 import random
 import shutil
 import signal
@@ -25,6 +26,7 @@ from model import TILE_SIZE
 TILE_COUNT = 24
 SPARE_MACHINE_COUNT = 16
 POLL_INTERVAL_SECONDS = 0.2
+SIGTERM_WINDOW_SECONDS = 35  # Signals to most nodes within 30 s stop the run.
 
 
 class Driver:
@@ -40,6 +42,7 @@ class Driver:
         self.coordinator = pool.machines[0]
         self.status: Any = None  # The last one of a running coordinator.
         self.epoch = 0
+        self.last_sigterm_time = -math.inf
 
     def count_fault(self, name: str, machines: list[Machine]) -> None:
         self.log.count_fault(name, f"{machines} of {self.members}, coordinator {self.coordinator}")
@@ -305,12 +308,20 @@ class Driver:
             self.wait_for_exits(machines)
             self.remove_members(machines)
 
-    def terminate_machine(self) -> None:
-        machines = self.choose_machines(1)
-        if len(self.members) <= 3:
+    def send_sigterms(self, machines: list[Machine]) -> None:
+        """A machine may thus get its signal while another one is drained onto it."""
+        delay_seconds = self.random.choice([0, 0.5, 1.5])
+        for machine in machines:
+            send_signal(list(machine.list_processes())[:1], signal.SIGTERM)
+            time.sleep(delay_seconds)
+        self.last_sigterm_time = time.monotonic()
+
+    def terminate_machines(self) -> None:
+        machines = self.choose_minority(2)[:len(self.members) - 3]
+        if not machines or time.monotonic() < self.last_sigterm_time + SIGTERM_WINDOW_SECONDS:
             return
-        with self.record_planned_change("terminate_machine", machines):
-            send_signal(list(machines[0].list_processes())[:1], signal.SIGTERM)
+        with self.record_planned_change("terminate_machines", machines):
+            self.send_sigterms(machines)
             self.wait_for_exits(machines)
             self.remove_members(machines)
 
@@ -354,9 +365,10 @@ class Driver:
                 machine.erase_disk()
         self.resume_all_machines()
 
-    def terminate_all_machines(self) -> None:
-        self.count_fault("terminate_all_machines", self.members)
-        send_signal([pid for machine in self.members for pid in list(machine.list_processes())[:1]], signal.SIGTERM)
+    def terminate_most_machines(self) -> None:
+        machines = self.choose_machines(self.random.randint(len(self.members) // 2 + 1, len(self.members)))
+        self.count_fault("terminate_most_machines", machines)
+        self.send_sigterms(machines)
         self.wait_for_exits(self.members)
         self.resume_all_machines()
 
@@ -364,8 +376,8 @@ class Driver:
         faults = [self.kill_program, self.pause_machines, self.cut_off_machines, self.reboot_machines,
                   self.roll_back_disk, self.replace_disks, self.crash_during_recovery, self.lose_claimed_machines,
                   self.lose_claimed_machines, self.lose_machines_in_turn, self.return_removed_machines,
-                  self.join_machines, self.join_machines, self.resize_run, self.drain_machines, self.terminate_machine,
-                  self.fail_during_drain, self.fail_during_join, self.crash_all_machines, self.terminate_all_machines]
+                  self.join_machines, self.join_machines, self.resize_run, self.drain_machines, self.terminate_machines,
+                  self.fail_during_drain, self.fail_during_join, self.crash_all_machines, self.terminate_most_machines]
         return self.random.sample(faults, len(faults))
 
     def run_with_faults(self, seconds: float, fault_names: list[str]) -> None:
@@ -386,15 +398,20 @@ class Driver:
             faults.pop(0)()
         request_end_of_run(list(map(self.pool.get_record_directory, self.pool.machines)))
         self.wait_for_exits(self.members)
+        self.log.append_event("export", self.pool.export_checkpoint(self.members, "first"))
+        if "local" in self.pool.run_options:
+            print("reprise collect exited with", self.pool.collect_outputs(self.choose_machines(len(self.members))))
 
 
 def configure_run(pool: MachinePool, directory: Path, generator: random.Random) -> None:
     pool.run_options = ["--spares", generator.choice("012"), "--option", "may_spin=false",
                         "--checkpoint-interval", generator.choice(["0.3", "1"]),
                         "--standby", generator.choice(["auto", "follower"]), "--workers", generator.choice("13"),
-                        "--option", "is_compilation_forced=true"]
+                        "--option", "is_compilation_forced=true",
+                        "--output-location", generator.choice(["auto", "auto", "local"])]
     pool.recorder_options = ["--tiles", str(TILE_COUNT), "--steps", str(MAX_STEP_COUNT), "--task-us", "1000",
-                             "--seed", str(generator.randrange(1000)), "--history", "--forcing",
+                             "--seed", str(generator.randrange(1000)), "--history", "--named-checkpoint",
+                             "--forcing",
                              write_forcing(directory / "forcing", MAX_STEP_COUNT, TILE_COUNT * TILE_SIZE)]
     # With --series, a resume does not jump to the loop state.
     pool.recorder_options += generator.choice([["--series"], ["--loop-state"], ["--series", "--loop-state"]])

@@ -13,7 +13,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from deployment import BridgedNetwork, list_descendants, send_signal, wait_until
+from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_until
+from model import get_bits
+from record import read_array
 
 # Every machine sees its own directory at the same path, with the record and the disk in it.
 MOUNT_SCRIPT = 'hostname "$1" && mount --bind "$2" "$3" && shift 3 && exec "$@"'
@@ -108,8 +110,29 @@ class MachinePool:
              "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])
 
     def start_client(self, machine: Machine, verb: str, *arguments: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([*self.get_wrapper(machine), self.reprise, verb, "--run-directory",
-                                 str(self.mount_point / "disk/run"), *arguments])
+        return subprocess.Popen([*self.get_wrapper(machine), "env", "--chdir", self.mount_point / "disk/case",
+                                 self.reprise, verb, "--run-directory", self.mount_point / "disk/run", *arguments])
+
+    def collect_outputs(self, machines: list[Machine]) -> list[int]:
+        """The first machine collects. Returns the exit statuses."""
+        collectors = [self.start_client(machine, "collect", "--hosts", ",".join(machine.host for machine in machines),
+                                        "--index", str(index), "--secret-file", str(self.secret_path))
+                      for index, machine in enumerate(machines)]
+        return [collector.wait(STALL_TIMEOUT_SECONDS) for collector in collectors]
+
+    def export_checkpoint(self, machines: list[Machine], name: str) -> list[list[int]] | str:
+        """Returns the bits of the first four fields as the disks of `machines` hold them, or the error."""
+        directory = self.mount_point.with_name("export")
+        directory.mkdir()
+        subprocess.run(["cp", "--archive", "--link", "--target-directory", directory,
+                        *(machine.directory / f"disk/run/node-{machine.get_node_index()}" for machine in machines)],
+                       check=True)
+        store = directory.with_suffix(".zarr")
+        result = subprocess.run([self.reprise, "export", "--run-directory", directory, "--checkpoint", name, store],
+                                capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            return result.stderr
+        return [list(get_bits(read_array(store / str(field)))) for field in range(4)]
 
     def kill_machines(self, machines: list[Machine], is_silent: bool = False) -> None:
         """A silent machine closes no connection, and answers no packet until it is started again."""

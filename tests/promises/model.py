@@ -42,6 +42,7 @@ class SequentialModel:
         self.output_versions: dict[str, list[str]] = {}  # The contents of each path, in program order.
         self.printed_lines: list[str] = []
         self.checkpoint_positions: list[int] = []
+        self.first_checkpoint_fields: list[list[int]] = []
         self.history_hashes: list[str] = []
         self.series_lines: list[str] = []
         self._launches = launches
@@ -96,6 +97,8 @@ class SequentialModel:
                 case ["print"]:
                     self.printed_lines.append(f"step {len(self.step_values)} total {get_bits([self._total])[0]}\n")
                 case ["request_checkpoint"]:
+                    if not self.checkpoint_positions:
+                        self.first_checkpoint_fields = [list(get_bits(self._fields[field])) for field in range(4)]
                     self.checkpoint_positions.append(len(self.task_digests))
                 case ["wait_for_checkpoint"]:
                     values.append(self.checkpoint_positions[-1])

@@ -29,6 +29,7 @@ struct Options {
   bool has_large_field = false;
   bool has_history = false;
   bool has_series = false;
+  bool has_named_checkpoint = false;
 };
 
 struct TaskEnvironment {
@@ -263,7 +264,7 @@ class Recorder {
     if (step == 0) launch_and_reduce(table_.update, reprise::Reduction::sum);
     launch_with_mutation(table_.stencil.at(step % 2), choice);
     launch_range(table_.unaligned);
-    if (step % 40 == 17) request_checkpoint();
+    if (step % 40 == 17) request_checkpoint(options_.has_named_checkpoint && step == 17);
     launch_with_mutation(table_.scatter, choice);
     if (step % 5 == 0) launch_with_temporary();
     launch_with_mutation(table_.update, choice);
@@ -375,9 +376,9 @@ class Recorder {
     runtime_.write(fields_.at(target)[tiles_[tile]], values);
   }
 
-  void request_checkpoint() {
+  void request_checkpoint(bool is_named) {
     calls_.push_back({"request_checkpoint"});
-    acknowledgement_ = runtime_.request_checkpoint();
+    acknowledgement_ = is_named ? runtime_.request_checkpoint("first") : runtime_.request_checkpoint();
   }
 
   void wait_for_acknowledgement() {
@@ -423,6 +424,7 @@ int run_recorder(int argument_count, char** arguments) {
   app.add_flag("--large-field", options.has_large_field, "Add a field whose tiles are large and rarely written");
   app.add_flag("--history", options.has_history, "Append values and means to history.zarr");
   app.add_flag("--series", options.has_series, "Append each printed line to series.txt, outside tasks");
+  app.add_flag("--named-checkpoint", options.has_named_checkpoint, "Name the first requested checkpoint 'first'");
   app.add_option("--forcing", options.forcing_pattern, "The pattern of the files that forcing.py writes");
   CLI11_PARSE(app, argument_count, arguments);
   Recorder(options).run_steps();

@@ -15,9 +15,9 @@ from pathlib import Path
 
 LOSSES = ["kill_program", "pause_machines", "cut_off_machines", "reboot_machines"]
 RETURNS = ["return_with_old_disk", "return_with_empty_disk", "return_with_rolled_back_disk", "return_in_isolation"]
-CHANGES = ["drain_machines", "terminate_machine", "join_machines", "resize_run", "resize_under_launcher",
+CHANGES = ["drain_machines", "terminate_machines", "join_machines", "resize_run", "resize_under_launcher",
            "drain_under_launcher"]
-OUTAGES = ["crash_all_machines", "terminate_all_machines"]
+OUTAGES = ["crash_all_machines", "terminate_most_machines"]
 # For each promise, its checks and the faults without which they say nothing.
 PROMISES = {
     "every read equals the sequential model, forcing included": (
@@ -32,6 +32,7 @@ PROMISES = {
         ["check_survivable_losses"], ["lose_machines", "lose_domain"]),
     "the run goes on down to 3 machines, takes machines back, and ends": (
         ["check_progress", "check_exit_statuses"], ["lose_machine_in_attrition"] + RETURNS),
+    "a kept checkpoint outlives the machines that held it": (["check_kept_checkpoint"], ["lose_machine_in_attrition"]),
     "no history record is lost, repeated or seen incomplete": (["check_history"], LOSSES + OUTAGES),
     "output files and files outside tasks equal the sequential ones": (["check_output_files", "check_series"], LOSSES),
     "each printed line appears once": (["check_standard_output"], LOSSES + CHANGES),
