@@ -92,3 +92,35 @@ therefore needs holders that are not on the critical path, or fewer bytes on the
 
 Question: with 1 GiB on each node, what do checkpoints cost while nothing fails, what does a kill at a uniformly drawn time lose (R4), and what does a handover lose (R5)?
 One machine has one disk and one memory bus for all nodes, and each answer needs many runs of minutes. Independent groups of 4 machines run them at the same time.
+
+`large_state 256 768 2200` ran at c8780bd3 on groups of 4 machines with one worker each: 2 minutes, at about 52 ms a step. All 42 runs that finished had one checksum, those without checkpoints included.
+The tunnel carries about 85 MB/s out of a machine, and uses its cores.
+
+| | 2 cores | 1 core |
+| --- | --- | --- |
+| First acknowledgement, s | Median 44.6 (40.7-62.3), above 45 in 11 of 25 runs | 58-66 |
+| Loop with and without checkpoints, s, in alternating pairs | 137/112, 132/117, 123/113, 115/104, 138/122, 118/121, 126/119, 120/109: 10% | 181/131, 184/136, 188/136: 38% |
+| A later checkpoint: progress lost; time until its acknowledgement, s | 5.2 (2.7-7.9); 11 (7-15) | 11-13; 15-22 |
+| Interval after the second checkpoint, s | 56 to over 76 | Over 100 |
+| Wall time lost to a kill with a spare, against the mean of 139 s without one | 30, 70, 15, 94, 43, 49, 51, 87, 36: mean 53 | 88, 54 |
+| The same without a spare; the node restarts at once | 67, 126, 107, 96, 95, 115, 89, 75: mean 96 | |
+
+Kill times were drawn from 12 equal parts of 130 s. Three runs of each kind did not finish in the cluster's time, and those with a spare had late kills, so 53 s is too low.
+
+- The stall of a snapshot is 1 to 5 s, where the roofline gives 0.1. These VMs take that long to touch new pages: a migration of a few 16 MiB tiles stalls a run without checkpoints for 1 to 3 s too.
+- While the copies travel, the steps run at 62% of their rate. A local profile of the saving is flat: no function has over 4% of it, and LZ4 on these incompressible data has 2%.
+- After a kill, the start takes 6 to 10 s, and the repair slows the steps in the same way for 25 to 30 s.
+- Without a spare, three nodes take over the tiles and write them again, constant ones included. The handover to the returned node repeats that.
+- `lost_seconds` omits the repeated work if that handover comes before the run has caught up: it gave 7 to 11 s in four such runs. The manual now says so.
+
+So with a cost `C` of 5 s, no interval meets both targets: 5% needs 100 s, and the fixed parts of a loss already exceed 25 s.
+
+**2 GiB.** Four runs of 1,466 steps had one checksum, one of them without checkpoints. First acknowledgements came at 67, 70 and 76 s. The loop took 171 s against 133, and two kills lost 28 and 67 s of wall time.
+
+**Disks.** At 1 GiB the rule gives 4.5 GiB. The fullest disk held 5.0 to 5.6 GiB without a fault, up to 6.4 with a kill and a spare, and 7.3 without a spare. At 2 GiB it was 9.7 and 12.6 against 9.0.
+The excess is the final checkpoint, tiles that the balancer has moved, whose constant fields are written again, and the repair. None of these can go while an acknowledged checkpoint keeps its copies, so the rule was corrected.
+
+**R5.** `coastal --refine 3 --tiles 82 --steps 5000` has the small job's state on each of 16 one-core machines. One added node and two drains, of which one had a spare, cost 2.25, 1.01, 0.34, 1.69, 1.10 and 2.08 s in six alternating pairs of 38 s:
+0.47 s (0.11-0.75) for each. All 12 checksums were equal, and no work was repeated. The 17th node was active for 14 s, which may hide up to 0.3 s of each.
+
+Second question: do idle cores bring `C` down far enough, and what does an interval of 15 s trade? Groups of 4-core machines answer that.
