@@ -139,11 +139,19 @@ class EventLoop final : public ExecutionState {
                                !is_stalled_by_peer(min_stall_duration);
     return is_waiting_for_any_task_;
   }
+  LongTaskLimit::Excess measure_long_tasks() {
+    const LongTaskLimit::Excess excess = long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    if (excess.task_count == 0 || !is_stalled_by_peer(Duration::zero()) || scheduler_.has_compiled_fragments())
+      return excess;
+    // The peer may be in the same state, and need a task that this node has yet to issue.
+    long_task_limit_.exclude_finished_tasks(
+        [this](std::uint64_t index) { return scheduler_.get_operation(index).is_finished(); });
+    return long_task_limit_.measure_excess(scheduler_.get_first_pending());
+  }
   /// While no task is ready for a worker, further ones may be independent. A send is issued after the tasks that
   /// precede its consumer, so nodes that exchange data would run one after another with very few operations in flight.
   bool has_too_many_long_tasks() {
-    const auto [task_count, max_task_cost, may_delay_stop] =
-        long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    const auto [task_count, max_task_cost, may_delay_stop] = measure_long_tasks();
     if (task_count < 4 * std::uint64_t{options_.worker_count}) return false;
     if (task_count >= issue_limit_.get_min_limit()) return true;
     if (may_delay_stop && task_count >= 2 * unfinished_task_limit_.get_tiles_per_node() &&

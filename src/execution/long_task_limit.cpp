@@ -46,11 +46,19 @@ void LongTaskLimit::track_type(TypeCost& cost, Duration duration, std::uint64_t 
 void LongTaskLimit::retire_tasks(std::uint64_t first_pending) {
   for (; !tasks_.empty() && tasks_.front().index < first_pending; tasks_.pop_front()) {
     TypeCost& cost = *tasks_.front().cost;
-    --cost.pending_count;
+    if (tasks_.front().is_pending) --cost.pending_count;
     cost.has_finished_tasks = true;
     if (++cost.finished_count < max_sample_count) continue;
     cost.finished_count /= 2;
     cost.duration /= 2;
+  }
+}
+
+void LongTaskLimit::exclude_finished_tasks(absl::FunctionRef<bool(std::uint64_t)> is_finished) {
+  for (Task& task : tasks_) {
+    if (!task.is_pending || !is_finished(task.index)) continue;
+    task.is_pending = false;
+    --task.cost->pending_count;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <span>
@@ -31,6 +32,8 @@ class LongTaskLimit {
   }
   /// All operations before `first_pending` have finished.
   Excess measure_excess(std::uint64_t first_pending) { return tasks_.empty() ? Excess{} : sum_costs(first_pending); }
+  /// Stops counting the tasks that have finished ahead of an older operation. `is_finished` takes an operation's index.
+  void exclude_finished_tasks(absl::FunctionRef<bool(std::uint64_t)> is_finished);
   /// Call it regularly. `oldest_type` is that of the operation `first_pending`, or null unless that is a task.
   void update(Duration now, std::uint64_t first_pending, const TaskType* oldest_type);
 
@@ -47,6 +50,7 @@ class LongTaskLimit {
   struct Task {
     std::uint64_t index;
     TypeCost* cost;
+    bool is_pending = true;
   };
 
   void add_tasks(std::span<const OperationPlan> plans, std::uint64_t first_index);

@@ -158,6 +158,39 @@ TEST(LongTasks, OfAKnownTypeDoNotFillTheWindow) {
   }
 }
 
+class SlowClock final : public Clock {
+ public:
+  Duration get_time() override { return get_system_clock().get_time() / 1000; }
+  void sleep_for(Duration duration) override { get_system_clock().sleep_for(duration); }
+};
+
+TEST(LongTasks, DoNotIncludeThoseThatHaveFinishedBehindAWaitForAPeer) {
+  constexpr std::size_t task_count = 400;
+  static std::atomic<std::size_t> finished_count;
+  finished_count = 0;
+  constexpr auto count_task = [] { ++finished_count; };
+  constexpr auto wait_for_tasks = [] {
+    for (int attempt = 0; attempt < 20'000 && finished_count < task_count; ++attempt) std::this_thread::sleep_for(1ms);
+    return finished_count.load();
+  };
+  constexpr auto return_count = [](std::size_t count) { return count; };
+  SlowClock clock;  // The limit also yields after a long wait.
+  ClusterConfig config = create_static_config(2);
+  config.configure_node = [&](NodeContext& context) { context.clock = &clock; };
+  run_cluster(config, [&](Node& node) {
+    // The skew limit then allows a lead of one tile count.
+    const Ring ring(node, 2 * task_count);
+    for (int step = 0; step < 8; ++step) {
+      node.runtime.launch_index<run_short_task>(2 * task_count, ring.fields[0][ring.tiles]);
+      node.runtime.wait(node.runtime.launch<return_one>());
+    }
+    const auto count =
+        node.runtime.launch_at<return_count>(Placement{1, 2}, node.runtime.launch_at<wait_for_tasks>(Placement{0, 2}));
+    for (std::size_t task = 0; task < task_count; ++task) node.runtime.launch_at<count_task>(Placement{1, 2});
+    EXPECT_EQ(node.runtime.wait(count), task_count);
+  });
+}
+
 TEST(LongTasks, DelayAStopLittleIfANodeHasNone) { EXPECT_LT(count_long_tasks_before_stop(2, 1, 100'000), 400U); }
 
 }  // namespace
