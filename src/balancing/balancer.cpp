@@ -24,6 +24,9 @@ constexpr double max_planar_peer_count = 8;
 constexpr double task_uncertainty_seconds = 1e-6;
 /// The program's set-up lasts until the mean task durations of two consecutive windows are within this ratio.
 constexpr double max_steady_duration_ratio = 1.4;
+/// It also lasts while a window lacks most of the traffic of an earlier one. A partition without the traffic of the
+/// loop would scatter the tiles.
+constexpr std::size_t max_traffic_decline_factor = 4;
 constexpr int max_set_up_window_count = 8;
 /// Beside a plan that gains and moves these shares, a new partition costs little more.
 constexpr double large_plan_gain = 0.15;
@@ -182,17 +185,22 @@ bool Balancer::has_set_up_ended(const LoadWindow& window) {
   if (window_count_ > 1) return true;
   double seconds = 0;
   double task_count = 0;
+  std::size_t traffic_count = 0;
   for (const NodeLoad& node : window.nodes) {
+    traffic_count += node.traffic.size();
     for (const TileLoad& load : node.tiles) {
       seconds += load.seconds;
       task_count += load.task_count;
     }
   }
   const double previous_seconds = std::exchange(set_up_task_seconds_, seconds / std::max(task_count, 1.0));
+  set_up_traffic_count_ = std::max(set_up_traffic_count_, traffic_count);
   window_count_ = 1;
   if (++set_up_window_count_ == 1) return false;
   const auto [shorter, longer] = std::minmax(previous_seconds, set_up_task_seconds_);
-  return longer <= max_steady_duration_ratio * shorter || set_up_window_count_ > max_set_up_window_count;
+  const bool has_traffic = max_traffic_decline_factor * traffic_count >= set_up_traffic_count_;
+  return (longer <= max_steady_duration_ratio * shorter && has_traffic) ||
+         set_up_window_count_ > max_set_up_window_count;
 }
 
 std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes) {

@@ -40,6 +40,7 @@ class Balancer {
   std::uint64_t window_count_ = 0;
   int set_up_window_count_ = 0;
   double set_up_task_seconds_ = 0;
+  std::size_t set_up_traffic_count_ = 0;  ///< The most pairs of tiles with traffic in one window.
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
   FilteredValue utilization_;

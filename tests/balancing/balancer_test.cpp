@@ -121,6 +121,18 @@ TEST(Balancer, IgnoresASetUpThatLastsSeveralWindows) {
   EXPECT_EQ(cluster.moved_tile_count, 0);
 }
 
+TEST(Balancer, IgnoresAPartOfTheSetUpThatHasNoTraffic) {
+  SyntheticCluster cluster(16, 16);
+  cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 4e-3 : 1e-3; };
+  cluster.run_windows(1);
+  cluster.has_traffic = false;
+  cluster.run_windows(3);
+  cluster.has_traffic = true;
+  cluster.get_task_seconds = [](double, double) { return 1e-4; };
+  cluster.run_windows(30);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
+}
+
 TEST(Balancer, GivesWorkToADistantIdleRegionWhileAllMostlyWait) {
   SyntheticCluster cluster(200, 32);
   cluster.latency_seconds = 8e-3;

@@ -29,6 +29,7 @@ class SyntheticCluster {
   double peer_seconds = 1e-6;
   double latency_seconds = 0;  ///< All nodes wait this long in each step.
   double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
+  bool has_traffic = true;
   std::size_t moved_tile_count = 0;
 
   void shuffle_tile_numbers() { std::shuffle(tiles_.begin(), tiles_.end(), random_); }
@@ -67,7 +68,7 @@ class SyntheticCluster {
     for (const std::uint32_t other : {cell - 1, cell + 1, cell - side_, cell + side_}) {
       if (other >= tiles_.size() || (other / side_ != row && other % side_ != cell % side_)) continue;
       if (homes_[tiles_[other]] != node) peers[node].insert(homes_[tiles_[other]]);
-      if (!balancer_.needs_traffic()) continue;
+      if (!has_traffic || !balancer_.needs_traffic()) continue;
       window.nodes[node].traffic.push_back({id, get_tile_id(tiles_[other], tiles_.size()), step_count, 3e4});
     }
   }
