@@ -238,6 +238,15 @@ class Deployment:
             steps.append(latest.step if latest else 0)
         return max(steps)
 
+    def print_state(self) -> None:
+        """Prints the processes, and the last messages of each command, since CTest deletes the directory."""
+        subprocess.run(["ps", "-e", "--forest", "-o", "pid,stat,time,wchan:20,args", "--columns", "200"], check=False)
+        for status in self.list_statuses():
+            print(json.dumps(status))
+        for path in sorted(self.directory.glob("record-*/command-*.stderr"), key=lambda path: path.name):
+            print(f"{path.relative_to(self.directory)}:", *path.read_text(errors="replace").splitlines()[-8:],
+                  sep="\n  ", flush=True)
+
     def has_finished(self) -> bool:
         return any(observer.poll() == 0 for observer in self.observers.values())
 

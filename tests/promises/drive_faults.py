@@ -257,6 +257,9 @@ def main() -> int:
         share_output_directory(deployment)
     try:
         run_with_faults(deployment, options)
+    except Exception:
+        deployment.print_state()
+        raise
     finally:
         deployment.kill_commands(list(deployment.observers))
     # With --startup-timeout, a majority that lacks the newest state may use an epoch's number again.
