@@ -76,10 +76,43 @@ Five programs whose tests use 0.3 to 0.7 cores now reserve one instead of two, w
 Starting a run of 2 nodes costs 0.2 s, with no part above a tenth. Hashing, etcd and the harness's imports (0.07 s) were wrong guesses, and so was the linker (2% of the release build).
 `nlohmann/json.hpp` instantiates its parser for `operator""_json` in every file that includes it, which is 7% of Clang's parsing, and version 3.11.2 has no switch for that.
 
+## A third round
+
+A run took 790 to 930 s, and had to fit into 900 s beside a full build. Two limits were equally near. One was the CPU time, 25,000 s. The other was the chain of the release
+build, its tests and the sanitizers' tests: 128 + 544 + 206 s. The release tests reserved 17,400 core-seconds and used 8,200, and the other builds just filled that gap.
+So cheaper background builds alone would have gained nothing, and neither would more jobs alone.
+
+We timed every compilation and test of one run. All figures of this section are single measurements at a load of 60 to 290, where CPU times are about a fifth higher than on an idle machine.
+
+| The release tests | CPU seconds |
+| --- | --- |
+| 887 bug cases. The 30 most expensive have a quarter of it | 3,830 |
+| Simulated clusters and checkpoints. TLS handshakes are 25 to 53% | 1,350 |
+| 16 `Promises` | 940 |
+| The test of FetchContent and 11 other package tests | 660 |
+| The other 2,000 | 2,300 |
+
+| Option | Gain | Kept |
+| --- | --- | --- |
+| The sources of a test program in one translation unit, and 50 programs merged into 14 (`REPRISE_UNITY_TESTS`) | Release: 1,353 s become 955. Nine files of tests/files take 9 s together, as much as one did alone. Twelve files needed a namespace | Yes |
+| The same with sanitizers, with the bindings and `coastal` grouped too | ThreadSanitizer's build: 1,658 s become 1,060. AddressSanitizer's: 2,405 become 1,640 | Yes |
+| The same for clang-tidy | The 73 groups of tests, bindings and examples take 480 s. `misc-unused-using-decls` no longer sees them | Yes |
+| Groups of up to 15 files for the code that does not run for each task, in every build by default (`PARTIAL`) | `src` in the release build: 1,924 s become 1,270. conda-forge's build gains too. The two objections of the first round lapse, since users now get the same groups | Yes |
+| Groups for the code that runs for each task, in the release build | Not measured. It would change the inlining under every published figure | No |
+| A third more jobs for the release tests | By calculation, 515 s become 390, which still leaves room for the cheaper builds. Half more would gain nothing, since the CPU time then limits | Yes |
+| Polls start `reprise status` only after a status file has changed, or after 0.25 s, and the driver of `Promises` reads only the new part of each log | One start costs 7 to 14 ms, nearly all for loading 39 libraries, and the polls paused for 5 or 20 ms. Four `Promises`: 256 s become 156, but the second run had a lower load | Yes |
+| A precompiled `reprise.hpp` for the 177 C++ programs of single bug cases | Two programs: 1.7 and 1.8 s become 0.8 and 1.0 | Yes |
+| Huge pages for GCC's own heap, through a preloaded `mmap` | Five parses: 4.8 to 6.1 s become 5.4 to 6.3 | No |
+| `may_spin=false` for the bug cases on separate networks, whose programs spin through sleeps of 20 ms | Up to a third of the cases' CPU time, estimated from the symbols. The bugs were reproduced with the default, and we cannot check 887 cases with their fixes reverted | No |
+| Stopping that spinning in the runtime after waits of 10 ms | Not measured. It would add a wake-up to each hop of a reduction | No |
+
+The profile of ThreadSanitizer's tests is flat: no caller has over 6%. Random programs take a fifth, and the file layer's tests a sixth.
+
 ## Wrong guesses
 
 - We expected parsing to dominate, and precompiled headers to save a third. Parsing is 35 to 55% of a file, but most of that instantiates templates,
   which GCC repeats after a precompiled header. The unity build shares them.
+- A sampling profiler that follows child processes misses those that are shorter than its period. At 19 Hz it saw half of the sanitizer's CPU time.
 - We counted the builds in the Makefile, and missed that one test builds the whole library again.
 - An idle priority starves a stage completely while other work runs at any nice value. Only builds get it: the programs that the toolchain's stage runs have timeouts.
 

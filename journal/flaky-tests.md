@@ -71,7 +71,9 @@ As `nobody` on 2 cores, we ran the first test of most suites and all on packages
 start root's Python, which the build had found; they now use the module's. Of five of their commands, run by hand, two passed and three reported a skip.
 
 `ANodeThatStartsWithAFullDiskWaitsForSpace` now waits for the node's message instead of 1 s. The other sleeps of the C++ tests are injected delays, or show that something does not happen.
-Five cases sleep until "the other programs exit", and then for their agents' reports, which nothing shows. They are unchanged, since their bugs are not in a release with which to check a shorter wait.
+Thirteen bug cases now wait for a condition: the exit of other programs or agents, a checkpoint in every node's status, a full pipe, a file or a job's state. The five that wait for exits then
+still sleep for 0.5 s, for the agents' reports, which nothing shows. Their results show that the coordinator had its outcome, or that the others repeated the run, but their bugs are not in a release with which to check them.
+The remaining sleeps are the time or duration of a fault, show that something does not happen, or outlast a message or a hash that leaves no trace.
 
 The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on 2 cores of a machine with a load of 70 to 180, in 96 to 227 s. Their one stall remains unexplained.
 
@@ -88,6 +90,8 @@ The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on
 | known-3.2-look-ups-grow-checkpoints | 1 of 1 full run | Its 3,100 steps exceeded a timeout of 80 s beside the builds. A step takes as long as in 0.5.0. The case compares sizes, and now has 200 s |
 | `LaunchContextTest` under the thread sanitizer | 11 of 96 | A real race: a library called `getenv` on the storage thread while the program called `setenv` |
 | `store_test.test_a_defective_array_is_reported_only_when_it_is_loaded` with several workers | 0 of 22 under load; 2 of 2 with a delay of 0.2 s after a worker has posted a result | The program rewrote a file after it had got its reader's result, but before that operation had ended. That restarts it with synchronous launches, and its paths were random. They are now fixed, and 13 of 13 runs with the delay pass, 8 of them after a restart. The restart itself is needless, and remains |
+| `Slurm.TheScriptStartsOverIfThereIsNoCheckpoint` | 1 of 1 full run at a load of 200 | The job resumed at task 108, in step 12. The test assumed that 50 steps precede the first automatic checkpoint, which comes after 1 s. It now turns those off |
+| launchers-sbatch-host-loss-not-requeued | The same run | The job was requeued and the run had finished, but the job was still ending after 45 s. Slurm's own timers take 30 s of those. The requeue now has the 33 s that this limit implied, and the rest has a timeout of its own |
 
 ## scripts-rotated-log-repeats-lines
 
