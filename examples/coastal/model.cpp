@@ -84,13 +84,11 @@ void Model::advance_step() {
   const io::ForcingRecord record = io::evaluate_record(options_.forcing, get_time());
   const double duration = solver_.choose_step_duration(step_, record.elevation, record.discharges);
   const Forcing forcing = io::evaluate_forcing(options_.forcing, get_time(), duration);
-  if (wind_field_) wind_field_->load_wind(get_time());
+  const WindFields* wind = wind_field_ ? &wind_field_->load_wind(get_time()) : nullptr;
   mesh::update_wet_tiles(runtime_, mesh_.fields, get_flow().flow);
-  solver_.advance_step(duration, forcing, record.discharges, [this] {
+  solver_.advance_step(duration, forcing, record.discharges, wind, [this] {
     if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
   });
-  // Here, the flow needs no further exchange of halos.
-  if (wind_field_) wind_field_->accelerate_flow(get_flow().flow, duration);
   tracers_.advance_step(get_flow());
   ++step_;
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());

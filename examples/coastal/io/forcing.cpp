@@ -7,6 +7,7 @@
 #include <numbers>
 
 #include "common/record_reader.hpp"
+#include "common/wind.hpp"
 
 namespace coastal::io {
 namespace {

@@ -4,9 +4,7 @@
 // the records that the run has reached, and a resume accepts a file whose later rows differ.
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -47,15 +45,6 @@ std::vector<ForcingRecord> create_surge_records();
 
 /// A Taylor series, because libm selects its implementation by processor and nodes must agree on every bit.
 double compute_sine(double angle);
-
-/// The wind stress over the water's density is this times the wind.
-template <class T>
-T compute_stress_factor(T wind_x, T wind_y) {
-  constexpr T air_to_water_density_ratio = 1.225 / 1025;
-  const T wind_speed = std::sqrt(wind_x * wind_x + wind_y * wind_y);
-  const T drag_coefficient = std::min(T(0.75e-3) + T(0.067e-3) * wind_speed, T(3.5e-3));  // Garratt (1977), capped.
-  return air_to_water_density_ratio * drag_coefficient * wind_speed;
-}
 
 std::size_t count_discharges(const ForcingOptions& options);
 /// Both throw InputError if a series does not cover the time, or has a gap there.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "solver/scheme.hpp"
+#include "solver/wind_stress.hpp"
 
 namespace coastal::solver {
 
@@ -29,5 +30,8 @@ void advance_blocks(std::span<WorkBlock> blocks, const NeighborBlock* neighbors,
                     const State* states, State* next, std::span<SideBlock<double>> transports, bool is_first_substep,
                     const Sources& sources);
 void store_blocks(const WorkBlock* blocks, std::span<Flow> flow);
+/// Also applies the wind's stress, whose arithmetic fills the waits for memory. Returns false if a wet cell has no
+/// finite wind.
+bool store_blocks_with_wind(WorkBlock* blocks, std::span<Flow> flow, const TileWind& wind);
 
 }  // namespace coastal::solver

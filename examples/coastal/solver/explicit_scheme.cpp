@@ -67,12 +67,12 @@ State apply_overflow(WorkBlock& block, const StructureSide& side, const State& i
           inside.bed};
 }
 
-/// `flow` and `cells` are padded tiles.
-void advance_substeps_with_weirs(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
-                                 ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
-                                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
-                                 Read<std::uint32_t> thin_halo_size, Read<OpenSide> open_sides, const Sources& step,
-                                 Read<StructureSide> structure_sides) {
+/// `flow` and `cells` are padded tiles. `wind` is null without a gridded wind.
+void advance_tile(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                  ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                  Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<std::uint32_t> thin_halo_size,
+                  Read<OpenSide> open_sides, const Sources& step, Read<StructureSide> structure_sides,
+                  const TileWind* wind) {
   const std::size_t cell_count = next_flow.size();
   if (dry_step_count[0] != 0 && !has_wet_surroundings(cell_count, flow, cells, open_sides, step.forcing)) {
     if (dry_step_count[0] < settled_step_count) std::ranges::copy(flow.first(cell_count), next_flow.begin());
@@ -103,7 +103,11 @@ void advance_substeps_with_weirs(Write<Flow> next_flow, ReadWrite<SideBlock<doub
     }
     std::swap(states, next);
   }
-  store_blocks(blocks.data(), next_flow);
+  if (wind == nullptr) {
+    store_blocks(blocks.data(), next_flow);
+  } else if (!store_blocks_with_wind(blocks.data(), next_flow, *wind)) {
+    throw_missing_wind();
+  }
   for (std::size_t cell = cell_count; cell % block_size != 0; ++cell) {
     for (std::size_t side = 0; side < 3; ++side) get_side(transports, cell, side) = 0;
   }
@@ -115,8 +119,28 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
                       ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
                       Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<std::uint32_t> thin_halo_size,
                       Read<OpenSide> open_sides, const Sources& step) {
-  advance_substeps_with_weirs(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size,
-                              open_sides, step, {});
+  advance_tile(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size, open_sides, step,
+               {}, nullptr);
+}
+
+void advance_substeps_with_weirs(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                                 ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
+                                 Read<std::uint32_t> thin_halo_size, Read<OpenSide> open_sides, const Sources& step,
+                                 Read<StructureSide> structure_sides) {
+  advance_tile(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size, open_sides, step,
+               structure_sides, nullptr);
+}
+
+void advance_substeps_with_wind(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                                ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                                Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
+                                Read<std::uint32_t> thin_halo_size, Read<OpenSide> open_sides, const Sources& step,
+                                Read<StructureSide> structure_sides, Read<WindBlock> stencils, Read<float> eastward,
+                                Read<float> northward, float unit_factor) {
+  const TileWind wind{stencils, eastward.data(), northward.data(), unit_factor, static_cast<float>(step.duration)};
+  advance_tile(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size, open_sides, step,
+               structure_sides, &wind);
 }
 
 class ExplicitScheme final : public Scheme {
@@ -125,15 +149,21 @@ class ExplicitScheme final : public Scheme {
 
   [[nodiscard]] double get_wave_courant_number() const override { return substep_count * substep_courant_number; }
 
-  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
+  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources, const WindFields* wind,
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& blocks = mesh_.local_block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    launch_with_weirs<advance_substeps, advance_substeps_with_weirs>(
-        runtime_, mesh_, next_flow[mesh_.cell_tiles], fields.transports[mesh_.block_tiles],
-        mesh_.dry_step_counts[tiles], fields.flow[fields.padded_tiles], mesh_.get_padded_cells(),
-        mesh_.neighbors[blocks], mesh_.shapes[blocks], mesh_.thin_halo_sizes[tiles],
-        mesh_.open_sides[mesh_.open_side_tiles], sources);
+    const auto launch = [&](const auto&... accesses) {
+      if (wind == nullptr)
+        return launch_with_weirs<advance_substeps, advance_substeps_with_weirs>(runtime_, mesh_, accesses..., sources);
+      runtime_.launch_index<advance_substeps_with_wind>(
+          mesh_.tile_count, accesses..., sources, mesh_.structure_sides[mesh_.structure_tiles],
+          wind->stencils[mesh_.block_tiles], wind->eastward[wind->point_tiles], wind->northward[wind->point_tiles],
+          static_cast<float>(wind->unit_factor));
+    };
+    launch(next_flow[mesh_.cell_tiles], fields.transports[mesh_.block_tiles], mesh_.dry_step_counts[tiles],
+           fields.flow[fields.padded_tiles], mesh_.get_padded_cells(), mesh_.neighbors[blocks], mesh_.shapes[blocks],
+           mesh_.thin_halo_sizes[tiles], mesh_.open_sides[mesh_.open_side_tiles]);
     on_first_iteration();
     std::swap(fields.flow, next_flow);
   }

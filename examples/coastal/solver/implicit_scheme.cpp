@@ -11,6 +11,7 @@
 #include "solver/conjugate_gradient.hpp"
 #include "solver/scheme.hpp"
 #include "solver/weirs.hpp"
+#include "solver/wind_stress.hpp"
 
 namespace coastal::solver {
 namespace {
@@ -291,7 +292,7 @@ class ImplicitScheme final : public Scheme {
 
   [[nodiscard]] double get_wave_courant_number() const override { return wave_courant_number; }
 
-  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
+  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources, const WindFields* wind,
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& cells = mesh_.cell_tiles;
     const reprise::Partition& blocks = mesh_.block_tiles;
@@ -310,6 +311,7 @@ class ImplicitScheme final : public Scheme {
         runtime_, mesh_, next_flow[cells], fields.transports[blocks], mesh_.dry_step_counts[tiles], flow,
         linear_solver_.get_solution(), supply_fractions_[fields.padded_tiles], mesh_.get_padded_cells(),
         mesh_.cell_sizes[cells], neighbors, shapes, sources);
+    if (wind != nullptr) add_wind_stress(runtime_, mesh_, next_flow, *wind, sources.duration);
     std::swap(fields.flow, next_flow);
   }
 

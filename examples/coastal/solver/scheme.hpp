@@ -24,7 +24,7 @@ class Scheme {
   [[nodiscard]] virtual double get_wave_courant_number() const = 0;
   /// Replaces `fields.flow` and `fields.transports`. `next_flow` is the spare time level before and after.
   virtual void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
-                            const std::function<void()>& on_first_iteration) = 0;
+                            const WindFields* wind, const std::function<void()>& on_first_iteration) = 0;
 };
 
 std::unique_ptr<Scheme> create_explicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh);

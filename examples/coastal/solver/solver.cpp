@@ -47,8 +47,8 @@ double Solver::choose_step_duration(std::uint64_t step, double boundary_elevatio
 }
 
 void Solver::advance_step(double duration, const Forcing& forcing, std::span<const double> discharges,
-                          const std::function<void()>& on_first_iteration) {
-  scheme_->advance_flow(fields_, next_flow_, {duration, friction_, forcing}, on_first_iteration);
+                          const WindFields* wind, const std::function<void()>& on_first_iteration) {
+  scheme_->advance_flow(fields_, next_flow_, {duration, friction_, forcing}, wind, on_first_iteration);
   if (!discharges.empty()) add_river_water(runtime_, mesh_, fields_, duration, discharges);
   fields_.time += duration;
 }

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/fields.hpp"
+#include "common/wind.hpp"
 #include "solver/step_control.hpp"
 
 namespace coastal::solver {
@@ -38,8 +39,8 @@ class Solver {
   /// Call it once before each step. `step` counts the earlier steps. `discharges` has one value for each river.
   double choose_step_duration(std::uint64_t step, double boundary_elevation, std::span<const double> discharges);
   /// Issues one step. Calls `on_first_iteration` from inside the substep loop or the conjugate gradient loop, at a
-  /// point where get_fields() still describes the start of the step.
-  void advance_step(double duration, const Forcing& forcing, std::span<const double> discharges,
+  /// point where get_fields() still describes the start of the step. `wind` is null without a gridded wind.
+  void advance_step(double duration, const Forcing& forcing, std::span<const double> discharges, const WindFields* wind,
                     const std::function<void()>& on_first_iteration);
 
   /// `flow` rotates between time levels, so call this again after each step.
