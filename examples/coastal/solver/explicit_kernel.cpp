@@ -185,22 +185,18 @@ COASTAL_VECTORIZED void store_blocks(const WorkBlock* blocks, std::span<Flow> fl
   }
 }
 
-COASTAL_VECTORIZED bool store_blocks_with_wind(WorkBlock* blocks, std::span<Flow> flow, const TileWind& wind) {
-  bool is_finite = true;
-  for (std::size_t first = 0; first < flow.size(); first += block_size) {
-    WorkBlock& block = blocks[first / block_size];
-    const std::size_t count = std::min(block_size, flow.size() - first);
-    alignas(64) FloatBlock depths, eastward, northward;
+COASTAL_VECTORIZED void accelerate_blocks(WorkBlock* blocks, const TileWind& wind) {
+  for (std::size_t index = 0; index < wind.stencils.size(); ++index) {
+    WorkBlock& block = blocks[index];
+    alignas(64) FloatBlock depths, changes_x, changes_y;
     for (std::size_t lane = 0; lane < block_size; ++lane)
-      depths[lane] = static_cast<float>(block.elevation[lane] - block.bed[lane]);
-    is_finite &= compute_wind_changes(wind, first / block_size, count, depths, eastward, northward);
+      depths[lane] = static_cast<float>(block.elevation[lane]) - block.bed[lane];
+    compute_wind_changes(wind, index, depths, changes_x, changes_y);
     for (std::size_t lane = 0; lane < block_size; ++lane) {
-      block.velocity_x[lane] += eastward[lane];
-      block.velocity_y[lane] += northward[lane];
+      block.velocity_x[lane] += changes_x[lane];
+      block.velocity_y[lane] += changes_y[lane];
     }
-    store_block(block, &flow[first], count);
   }
-  return is_finite;
 }
 
 }  // namespace coastal::solver

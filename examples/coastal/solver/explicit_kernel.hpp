@@ -30,8 +30,7 @@ void advance_blocks(std::span<WorkBlock> blocks, const NeighborBlock* neighbors,
                     const State* states, State* next, std::span<SideBlock<double>> transports, bool is_first_substep,
                     const Sources& sources);
 void store_blocks(const WorkBlock* blocks, std::span<Flow> flow);
-/// Also applies the wind's stress, whose arithmetic fills the waits for memory. Returns false if a wet cell has no
-/// finite wind.
-bool store_blocks_with_wind(WorkBlock* blocks, std::span<Flow> flow, const TileWind& wind);
+/// Applies the wind's stress to the blocks that have the tile's own cells.
+void accelerate_blocks(WorkBlock* blocks, const TileWind& wind);
 
 }  // namespace coastal::solver

@@ -103,11 +103,9 @@ void advance_tile(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports
     }
     std::swap(states, next);
   }
-  if (wind == nullptr) {
-    store_blocks(blocks.data(), next_flow);
-  } else if (!store_blocks_with_wind(blocks.data(), next_flow, *wind)) {
-    throw_missing_wind();
-  }
+  if (wind != nullptr) accelerate_blocks(blocks.data(), *wind);
+  store_blocks(blocks.data(), next_flow);
+  if (wind != nullptr) check_missing_wind(*wind, next_flow);
   for (std::size_t cell = cell_count; cell % block_size != 0; ++cell) {
     for (std::size_t side = 0; side < 3; ++side) get_side(transports, cell, side) = 0;
   }
@@ -138,7 +136,7 @@ void advance_substeps_with_wind(Write<Flow> next_flow, ReadWrite<SideBlock<doubl
                                 Read<std::uint32_t> thin_halo_size, Read<OpenSide> open_sides, const Sources& step,
                                 Read<StructureSide> structure_sides, Read<WindBlock> stencils, Read<float> eastward,
                                 Read<float> northward, float unit_factor) {
-  const TileWind wind{stencils, eastward.data(), northward.data(), unit_factor, static_cast<float>(step.duration)};
+  const TileWind wind{stencils, eastward, northward, unit_factor, static_cast<float>(step.duration)};
   advance_tile(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size, open_sides, step,
                structure_sides, &wind);
 }

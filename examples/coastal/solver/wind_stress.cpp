@@ -8,31 +8,35 @@ namespace {
 
 using reprise::Read;
 
-COASTAL_VECTORIZED bool accelerate_flow(std::span<Flow> flow, const Cell* cells, const TileWind& wind) {
-  bool is_finite = true;
+COASTAL_VECTORIZED void accelerate_flow(std::span<Flow> flow, const Cell* cells, const TileWind& wind) {
   for (std::size_t first = 0; first < flow.size(); first += block_size) {
     const std::size_t count = std::min(block_size, flow.size() - first);
-    alignas(64) FloatBlock depths{}, eastward, northward;
+    alignas(64) FloatBlock depths{}, changes_x, changes_y;
     for (std::size_t lane = 0; lane < count; ++lane)
       depths[lane] = static_cast<float>(flow[first + lane].elevation - cells[first + lane].bed);
-    is_finite &= compute_wind_changes(wind, first / block_size, count, depths, eastward, northward);
+    compute_wind_changes(wind, first / block_size, depths, changes_x, changes_y);
     for (std::size_t lane = 0; lane < count; ++lane) {
-      flow[first + lane].velocity_x += eastward[lane];
-      flow[first + lane].velocity_y += northward[lane];
+      flow[first + lane].velocity_x += changes_x[lane];
+      flow[first + lane].velocity_y += changes_y[lane];
     }
   }
-  return is_finite;
 }
 
 void apply_wind_stress(reprise::ReadWrite<Flow> flow, Read<Cell> cells, Read<WindBlock> stencils, Read<float> eastward,
                        Read<float> northward, float unit_factor, float duration) {
-  if (!accelerate_flow(flow, cells.data(), {stencils, eastward.data(), northward.data(), unit_factor, duration}))
-    throw_missing_wind();
+  const TileWind wind{stencils, eastward, northward, unit_factor, duration};
+  accelerate_flow(flow, cells.data(), wind);
+  check_missing_wind(wind, flow);
 }
 
 }  // namespace
 
-void throw_missing_wind() { throw InputError("--wind-field has a missing value next to a wet cell"); }
+void check_missing_wind(const TileWind& wind, std::span<const Flow> flow) {
+  const auto is_finite = [](double value) { return std::isfinite(value); };
+  if (std::ranges::all_of(wind.eastward, is_finite) && std::ranges::all_of(wind.northward, is_finite)) return;
+  if (!std::ranges::all_of(flow, is_finite, &Flow::velocity_x))
+    throw InputError("--wind-field has a missing value next to a wet cell");
+}
 
 void add_wind_stress(reprise::Runtime& runtime, const MeshFields& mesh, reprise::Field<Flow> flow,
                      const WindFields& wind, double duration) {

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstddef>
 #include <cstring>
-#include <limits>
 #include <span>
 
 #include "common/wind.hpp"
@@ -17,8 +16,7 @@ using FloatBlock = std::array<float, block_size>;
 /// The wind of one tile during one step.
 struct TileWind {
   std::span<const WindBlock> stencils;
-  const float* eastward = nullptr;
-  const float* northward = nullptr;
+  std::span<const float> eastward, northward;
   float unit_factor = 1;
   float duration = 0;
 };
@@ -33,9 +31,8 @@ inline float interpolate_corners(const float* corners, std::uint32_t weights) {
   return south + y_weight * (north - south);
 }
 
-/// Computes the changes of the velocity in the block with the index `block`. Returns false if one of the first `count`
-/// cells is wet and has no finite wind.
-inline bool compute_wind_changes(const TileWind& wind, std::size_t block, std::uint32_t count, const FloatBlock& __restrict depths,
+/// Computes the changes of the velocity in the block with the index `block`. A missing wind gives a wet cell NaN.
+inline void compute_wind_changes(const TileWind& wind, std::size_t block, const FloatBlock& __restrict depths,
                                  FloatBlock& __restrict changes_x, FloatBlock& __restrict changes_y) {
   // A step's friction would not hold back a thinner film of water.
   constexpr float minimum_driven_depth = 0.25;
@@ -44,36 +41,34 @@ inline bool compute_wind_changes(const TileWind& wind, std::size_t block, std::u
   for (std::size_t offset = 0; offset < offsetof(WindBlock, first_corners) + 64; offset += 64)
     __builtin_prefetch(later + offset);
   const auto compute_changes = [&, unit_factor = wind.unit_factor, duration = wind.duration](const auto& get_corners) {
-    int is_missing = 0;
     for (std::uint32_t lane = 0; lane < block_size; ++lane) {
       const float eastward = unit_factor * interpolate_corners(get_corners(lane, 0), stencil.weights[lane]);
       const float northward = unit_factor * interpolate_corners(get_corners(lane, 1), stencil.weights[lane]);
-      const bool is_wet = (lane < count ? depths[lane] : 0) > static_cast<float>(dry_depth);
+      const bool is_wet = depths[lane] > static_cast<float>(dry_depth);
       const float wind_x = is_wet ? eastward : 0;
       const float wind_y = is_wet ? northward : 0;
       const float scale = duration * compute_stress_factor(wind_x, wind_y) / std::max(depths[lane], minimum_driven_depth);
-      is_missing |= scale <= std::numeric_limits<float>::max() ? 0 : 1;
       changes_x[lane] = scale * wind_x;
       changes_y[lane] = scale * wind_y;
     }
-    return is_missing == 0;
   };
   using Corners = std::array<float, 4>;
   if (stencil.is_in_one_rectangle != 0) {
-    const std::array corners{wind.eastward + stencil.first_corners[0], wind.northward + stencil.first_corners[0]};
+    const std::array corners{wind.eastward.data() + stencil.first_corners[0], wind.northward.data() + stencil.first_corners[0]};
     return compute_changes([&](std::size_t, std::size_t component) { return corners[component]; });
   }
   // The copy separates the indexed accesses from the vectorizable arithmetic.
   alignas(64) std::array<std::array<Corners, block_size>, 2> corners;
 #pragma GCC unroll 8
   for (std::size_t lane = 0; lane < block_size; ++lane) {
-    std::memcpy(&corners[0][lane], wind.eastward + stencil.first_corners[lane], sizeof(Corners));
-    std::memcpy(&corners[1][lane], wind.northward + stencil.first_corners[lane], sizeof(Corners));
+    std::memcpy(&corners[0][lane], wind.eastward.data() + stencil.first_corners[lane], sizeof(Corners));
+    std::memcpy(&corners[1][lane], wind.northward.data() + stencil.first_corners[lane], sizeof(Corners));
   }
-  return compute_changes([&](std::size_t lane, std::size_t component) { return corners[component][lane].data(); });
+  compute_changes([&](std::size_t lane, std::size_t component) { return corners[component][lane].data(); });
 }
 
-[[noreturn]] void throw_missing_wind();
+/// Throws InputError if a missing value of `wind` has reached `flow`.
+void check_missing_wind(const TileWind& wind, std::span<const Flow> flow);
 
 /// Applies the stress in a launch of its own, which costs a further pass over the flow.
 void add_wind_stress(reprise::Runtime& runtime, const MeshFields& mesh, reprise::Field<Flow> flow,
