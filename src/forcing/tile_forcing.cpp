@@ -116,16 +116,14 @@ TileForcing::Bracket TileForcing::find_bracket(double time, double max_interval)
   const std::size_t index = series_->find_record(time, max_interval);
   const std::vector<SeriesRecord>& records = series_->get_records();
   const std::scoped_lock lock(mutex_);
-  const bool is_between_records = time != records[index].time;
-  if (index != bracket_index_ || is_between_records != (bracket_.after != nullptr)) {
-    bracket_ = {get_values(index), is_between_records ? get_values(index + 1) : nullptr};
-    bracket_index_ = index;
-    start_reading_ahead(index + (is_between_records ? 2 : 1));
-    std::erase_if(records_, [&](const auto& entry) { return entry.first < index || entry.first > index + 2; });
+  Bracket bracket{get_values(index), nullptr};
+  if (time != records[index].time) {
+    bracket.after = get_values(index + 1);
+    bracket.weight = (time - records[index].time) / (records[index + 1].time - records[index].time);
   }
-  if (is_between_records)
-    bracket_.weight = (time - records[index].time) / (records[index + 1].time - records[index].time);
-  return bracket_;
+  start_reading_ahead(index + (bracket.after ? 2 : 1));
+  std::erase_if(records_, [&](const auto& entry) { return entry.first < index || entry.first > index + 2; });
+  return bracket;
 }
 
 }  // namespace reprise::forcing

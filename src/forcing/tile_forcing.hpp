@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <span>
 
 #include "forcing/forcing_series.hpp"
@@ -48,8 +47,6 @@ class TileForcing {
   const std::size_t element_count_;
   std::vector<Run> runs_;  ///< Of the elements whose index is not negative.
   mutable std::mutex mutex_;
-  mutable std::size_t bracket_index_ = SIZE_MAX;
-  mutable Bracket bracket_;  ///< The last result, which saves most steps the cache misses in `records_`.
   mutable std::map<std::size_t, LoadedRecord> records_;
 };
 

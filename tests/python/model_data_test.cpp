@@ -90,6 +90,7 @@ xarray.Dataset(wind, {"valid_time": time, "latitude": latitude, "longitude": lon
 END
 model="coastal --mesh basin.14 --refine 4 --tiles 6 --tide-amplitude 0 --wind-field era5.nc --snapshot-interval 20"
 $model --steps 1 --history first.zarr > /dev/null
+$model --steps 1 --history implicit.zarr --solver implicit > /dev/null
 $model --steps 70 --history history.zarr > /dev/null; mv history.zarr expected.zarr
 options="--workers 1 --run-directory run --output-location coordinator"
 reprise run --nodes 3 $options -- $model --steps 50 --history history.zarr > /dev/null
@@ -97,20 +98,21 @@ reprise run --nodes 2 $options --resume -- $model --steps 70 --history history.z
 diff -r expected.zarr history.zarr
 MPLCONFIGDIR=. $python $source/examples/coastal/plot_output.py history.zarr plot.png; test -s plot.png
 coastal --wind-field era5.nc 2> errors > /dev/null || grep -o 'the mesh is Cartesian' errors
-${model/era5/gap} 2> errors > /dev/null || grep -o -m 1 'a missing value' errors
+for solver in explicit implicit; do
+  ${model/era5/gap} --solver $solver 2> errors > /dev/null || grep -o -m 1 'a missing value' errors
+done
 $python - <<'END'
 import numpy, xarray
 history, first = xarray.open_zarr("history.zarr"), xarray.open_zarr("first.zarr", decode_times=False)
 print(history.elevation.shape, history.time.encoding["units"], history.mesh.cf_role)
 x, y = (first[name].values[first.face_nodes.values].mean(1) for name in ("node_x", "node_y"))
 wind = 10 + 8 * x + 12 * (y - 50)
-expected = float(first.time[0]) * 1.225 / 1025 * (0.75e-3 + 0.067e-3 * wind) * wind**2 / 20
-print(numpy.allclose(first.velocity_x[0], expected, rtol=1e-4, atol=0))
+for store in first, xarray.open_zarr("implicit.zarr", decode_times=False):
+    expected = float(store.time[0]) * 1.225 / 1025 * (0.75e-3 + 0.067e-3 * wind) * wind**2 / 20
+    print(numpy.allclose(store.velocity_x[0], expected, rtol=1e-4, atol=0))
 END)script");
-  EXPECT_THAT(
-      output,
-      ::testing::MatchesRegex(
-          "the mesh is Cartesian\na missing value\n.4, 512. seconds since 2024-03-01.06:00:00 mesh_topology\nTrue\n"));
+  EXPECT_THAT(output, ::testing::MatchesRegex("the mesh is Cartesian\na missing value\na missing value\n.4, 512. "
+                                              "seconds since 2024-03-01.06:00:00 mesh_topology\nTrue\nTrue\n"));
 }
 
 }  // namespace

@@ -21,8 +21,8 @@ T compute_stress_factor(T wind_x, T wind_y) {
 
 /// Where the centroids of `block_size` cells lie in the wind's grid. Unused lanes repeat the last cell.
 struct WindBlock {
-  /// Of a rectangle's far corners, in multiples of 1 / UINT16_MAX: the low half for x, and the high half for y. Arrays of
-  /// 16 bits would halve the width of the vectors.
+  /// Of a rectangle's far corners, in multiples of 1 / UINT16_MAX: the low half for x, and the high half for y. Arrays
+  /// of 16 bits would halve the width of the vectors.
   std::array<std::uint32_t, block_size> weights;
   std::uint32_t is_in_one_rectangle;
   /// Among the points of the cells' tile, which has four for each rectangle.

@@ -147,6 +147,38 @@ void store_block(const WorkBlock& __restrict block, Flow* __restrict flow, std::
     flow[lane] = {block.elevation[lane], block.velocity_x[lane], block.velocity_y[lane]};
 }
 
+void advance_each_block(std::span<WorkBlock> blocks, const NeighborBlock* neighbors, const ShapeBlock* shapes,
+                        const State* states, State* next, std::span<SideBlock<double>> transports,
+                        bool is_first_substep, const Sources& sources, const auto& after_block) {
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    // A block is read in an order that the hardware prefetcher does not follow.
+    if (index + 1 < blocks.size()) {
+      prefetch_object(neighbors[index + 1]);
+      prefetch_object(shapes[index + 1]);
+    }
+    const std::uint32_t first_index = index * block_size;
+    WorkBlock& block = blocks[index];
+    FluxBlock fluxes;
+    compute_fluxes(first_index, block, neighbors[index], shapes[index], states, static_cast<float>(sources.duration),
+                   fluxes);
+    if (index < transports.size()) add_transports(transports[index], fluxes, is_first_substep);
+    apply_fluxes(block, fluxes, sources);
+    store_states(block, next + first_index);
+    after_block(index);
+  }
+}
+
+void accelerate_block(WorkBlock& __restrict block, const TileWind& wind, std::size_t index) {
+  alignas(64) FloatBlock depths, changes_x, changes_y;
+  for (std::size_t lane = 0; lane < block_size; ++lane)
+    depths[lane] = static_cast<float>(block.elevation[lane]) - block.bed[lane];
+  compute_wind_changes(wind, index, depths, changes_x, changes_y);
+  for (std::size_t lane = 0; lane < block_size; ++lane) {
+    block.velocity_x[lane] += changes_x[lane];
+    block.velocity_y[lane] += changes_y[lane];
+  }
+}
+
 }  // namespace
 
 COASTAL_VECTORIZED void load_blocks(std::span<const Flow> flow, const Cell* cells, WorkBlock* blocks, State* states) {
@@ -162,40 +194,21 @@ COASTAL_VECTORIZED void advance_blocks(std::span<WorkBlock> blocks, const Neighb
                                        const ShapeBlock* shapes, const State* states, State* next,
                                        std::span<SideBlock<double>> transports, bool is_first_substep,
                                        const Sources& sources) {
-  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
-    // A block is read in an order that the hardware prefetcher does not follow.
-    if (index + 1 < blocks.size()) {
-      prefetch_object(neighbors[index + 1]);
-      prefetch_object(shapes[index + 1]);
-    }
-    const std::uint32_t first_index = index * block_size;
-    WorkBlock& block = blocks[index];
-    FluxBlock fluxes;
-    compute_fluxes(first_index, block, neighbors[index], shapes[index], states, static_cast<float>(sources.duration),
-                   fluxes);
-    if (index < transports.size()) add_transports(transports[index], fluxes, is_first_substep);
-    apply_fluxes(block, fluxes, sources);
-    store_states(block, next + first_index);
-  }
+  advance_each_block(blocks, neighbors, shapes, states, next, transports, is_first_substep, sources,
+                     [](std::size_t) {});
+}
+
+COASTAL_VECTORIZED void advance_blocks_with_wind(std::span<WorkBlock> blocks, const NeighborBlock* neighbors,
+                                                 const ShapeBlock* shapes, const State* states, State* next,
+                                                 std::span<SideBlock<double>> transports, const Sources& sources,
+                                                 const TileWind& wind) {
+  advance_each_block(blocks, neighbors, shapes, states, next, transports, false, sources,
+                     [&](std::size_t index) { accelerate_block(blocks[index], wind, index); });
 }
 
 COASTAL_VECTORIZED void store_blocks(const WorkBlock* blocks, std::span<Flow> flow) {
   for (std::size_t first = 0; first < flow.size(); first += block_size) {
     store_block(blocks[first / block_size], &flow[first], std::min(block_size, flow.size() - first));
-  }
-}
-
-COASTAL_VECTORIZED void accelerate_blocks(WorkBlock* blocks, const TileWind& wind) {
-  for (std::size_t index = 0; index < wind.stencils.size(); ++index) {
-    WorkBlock& block = blocks[index];
-    alignas(64) FloatBlock depths, changes_x, changes_y;
-    for (std::size_t lane = 0; lane < block_size; ++lane)
-      depths[lane] = static_cast<float>(block.elevation[lane]) - block.bed[lane];
-    compute_wind_changes(wind, index, depths, changes_x, changes_y);
-    for (std::size_t lane = 0; lane < block_size; ++lane) {
-      block.velocity_x[lane] += changes_x[lane];
-      block.velocity_y[lane] += changes_y[lane];
-    }
   }
 }
 

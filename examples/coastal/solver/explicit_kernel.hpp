@@ -29,8 +29,10 @@ void load_blocks(std::span<const Flow> flow, const Cell* cells, WorkBlock* block
 void advance_blocks(std::span<WorkBlock> blocks, const NeighborBlock* neighbors, const ShapeBlock* shapes,
                     const State* states, State* next, std::span<SideBlock<double>> transports, bool is_first_substep,
                     const Sources& sources);
+/// For the last substep. Also applies the wind's stress of the whole step, while a block is in the first-level cache.
+void advance_blocks_with_wind(std::span<WorkBlock> blocks, const NeighborBlock* neighbors, const ShapeBlock* shapes,
+                              const State* states, State* next, std::span<SideBlock<double>> transports,
+                              const Sources& sources, const TileWind& wind);
 void store_blocks(const WorkBlock* blocks, std::span<Flow> flow);
-/// Applies the wind's stress to the blocks that have the tile's own cells.
-void accelerate_blocks(WorkBlock* blocks, const TileWind& wind);
 
 }  // namespace coastal::solver

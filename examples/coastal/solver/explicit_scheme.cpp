@@ -92,8 +92,13 @@ void advance_tile(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports
     State* ghost = states + cells.size();
     for (const OpenSide& side : open_sides)
       *ghost++ = create_open_ghost(states[side.cell], side.shape, boundary_elevation);
-    advance_blocks({blocks.data(), count_blocks(counts[substep])}, neighbors.data(), shapes.data(), states, next,
-                   transports, substep == 0, sources);
+    const std::span active_blocks = blocks.first(count_blocks(counts[substep]));
+    if (wind != nullptr && substep + 1 == substep_count) {
+      advance_blocks_with_wind(active_blocks, neighbors.data(), shapes.data(), states, next, transports, sources,
+                               *wind);
+    } else {
+      advance_blocks(active_blocks, neighbors.data(), shapes.data(), states, next, transports, substep == 0, sources);
+    }
     for (const StructureSide& side : structure_sides) {
       if (side.cell >= counts[substep] || !is_active_weir(side)) continue;
       const double volume = sources.duration * compute_explicit_overflow(Weir(side, states, cells, shapes));
@@ -103,7 +108,6 @@ void advance_tile(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports
     }
     std::swap(states, next);
   }
-  if (wind != nullptr) accelerate_blocks(blocks.data(), *wind);
   store_blocks(blocks.data(), next_flow);
   if (wind != nullptr) check_missing_wind(*wind, next_flow);
   for (std::size_t cell = cell_count; cell % block_size != 0; ++cell) {

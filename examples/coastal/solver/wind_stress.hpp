@@ -7,6 +7,7 @@
 #include <cstring>
 #include <span>
 
+#include "common/vectorize.hpp"
 #include "common/wind.hpp"
 
 namespace coastal::solver {
@@ -37,9 +38,7 @@ inline void compute_wind_changes(const TileWind& wind, std::size_t block, const 
   // A step's friction would not hold back a thinner film of water.
   constexpr float minimum_driven_depth = 0.25;
   const WindBlock& stencil = wind.stencils[block];
-  const auto* later = reinterpret_cast<const char*>(&wind.stencils[std::min(block + 4, wind.stencils.size() - 1)]);
-  for (std::size_t offset = 0; offset < offsetof(WindBlock, first_corners) + 64; offset += 64)
-    __builtin_prefetch(later + offset);
+  prefetch_object(wind.stencils[std::min(block + 2, wind.stencils.size() - 1)]);
   const auto compute_changes = [&, unit_factor = wind.unit_factor, duration = wind.duration](const auto& get_corners) {
     for (std::uint32_t lane = 0; lane < block_size; ++lane) {
       const float eastward = unit_factor * interpolate_corners(get_corners(lane, 0), stencil.weights[lane]);
@@ -47,14 +46,16 @@ inline void compute_wind_changes(const TileWind& wind, std::size_t block, const 
       const bool is_wet = depths[lane] > static_cast<float>(dry_depth);
       const float wind_x = is_wet ? eastward : 0;
       const float wind_y = is_wet ? northward : 0;
-      const float scale = duration * compute_stress_factor(wind_x, wind_y) / std::max(depths[lane], minimum_driven_depth);
+      const float scale =
+          duration * compute_stress_factor(wind_x, wind_y) / std::max(depths[lane], minimum_driven_depth);
       changes_x[lane] = scale * wind_x;
       changes_y[lane] = scale * wind_y;
     }
   };
   using Corners = std::array<float, 4>;
   if (stencil.is_in_one_rectangle != 0) {
-    const std::array corners{wind.eastward.data() + stencil.first_corners[0], wind.northward.data() + stencil.first_corners[0]};
+    const std::array corners{wind.eastward.data() + stencil.first_corners[0],
+                             wind.northward.data() + stencil.first_corners[0]};
     return compute_changes([&](std::size_t, std::size_t component) { return corners[component]; });
   }
   // The copy separates the indexed accesses from the vectorizable arithmetic.
