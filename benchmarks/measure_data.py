@@ -22,6 +22,7 @@ from harness import (Summary, create_mpi_command, divide_values, get_cpus, get_v
                      print_row)
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
+NODE_DIRECTORIES = (".", "second", "third")
 
 
 @dataclass
@@ -30,6 +31,7 @@ class Runner:
     build_directory: Path
     repeat_count: int
     scale: float
+    port: int
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))
@@ -53,6 +55,22 @@ class Runner:
         launcher = [self.get_program("reprise"), "run", "--quiet", "--run-directory=run", f"--nodes={node_count}",
                     f"--workers={worker_count}", *options.split(), "--", self.get_program(program)]
         return self.run_command(pin_command(launcher + arguments, get_cpus(node_count * worker_count)))
+
+    def run_on_separate_disks(self, command: str, options: str, expected_status: int) -> Summary:
+        """Runs one node in each directory of NODE_DIRECTORIES, with its own loopback address."""
+        hosts = ",".join(f"127.0.0.{index + 1}" for index in range(len(NODE_DIRECTORIES)))
+        program, *arguments = command.split()
+        launcher = [self.get_program("reprise"), "node", "--quiet", "--run-directory=run", f"--hosts={hosts}",
+                    f"--port={self.port}", f"--secret-file={Path('secret').resolve()}", "--workers=1", *options.split()]
+        start = time.monotonic()
+        nodes = [subprocess.Popen([*launcher, f"--index={index}", "--", self.get_program(program), *arguments],
+                                  cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                 for index, directory in enumerate(NODE_DIRECTORIES)]
+        output = "".join(node.communicate()[0] for node in nodes)
+        summaries = [line for line in output.splitlines() if line.startswith("{")]
+        if nodes[0].returncode != expected_status or not summaries:
+            raise SystemExit(f"{command} exited with status {nodes[0].returncode}:\n{output}")
+        return {**json.loads(summaries[-1]), "wall_seconds": time.monotonic() - start}
 
     def compare(self, measure: Callable[[str], Summary], keys: Sequence[str]) -> list[list[Summary]]:
         """Measures every key in turn, `repeat_count` times. Returns the results of each key."""
@@ -117,38 +135,54 @@ def measure_coastal(runner: Runner) -> None:
 
 
 def measure_long_history(runner: Runner) -> None:
-    record_count, added_count = runner.scale_count(10000), runner.scale_count(500)
+    record_count, added_count = max(10, runner.scale_count(10000)), runner.scale_count(500)
     write_forcing(8, 2 * record_count + 10 * added_count * runner.repeat_count + 100, 1000)
-    for location in ("shared", "coordinator"):
+    for arrangement in ("shared", "coordinator", "separate disks", "separate disks, failed"):
         counts = {"short": 0, "long": 0}
+
+        def run_records(count: int, options: str) -> Summary:
+            if arrangement in ("shared", "coordinator"):
+                options += f" --output-location={arrangement}"
+                return runner.run_program(2, 1, f"records-cpp {count} 1 2", options)
+            status = int(arrangement.endswith("failed"))
+            return runner.run_on_separate_disks(f"records-cpp {count} 1 2 {status}", options, status)
+
+        def start_run(name: str, count: int) -> None:
+            shutil.rmtree(name, ignore_errors=True)
+            for directory in NODE_DIRECTORIES:
+                os.makedirs(Path(name, directory), exist_ok=True)
+                shutil.copy("forcing.nc", Path(name, directory))
+            Path(name, "secret").touch(0o600)
+            Path(name, "secret").write_text(os.urandom(16).hex())
+            counts[name] = 0
+            for part in (count - 4, 1, 1, 1, 1):  # Both runs then have as many checkpoints as a run keeps.
+                extend_run(name, part)
 
         def extend_run(name: str, count: int) -> Summary:
             os.chdir(name)
-            options = f"--output-location={location} {'--resume' if counts[name] != 0 else ''}"
+            summary = run_records(counts[name] + count, "--resume" if counts[name] != 0 else "")
             counts[name] += count
-            summary = runner.run_program(2, 1, f"records-cpp {counts[name]} 1 2", options)
             with xarray.open_dataset("history.zarr", engine="zarr", decode_times=False) as history:
                 if not np.array_equal(history.time, np.arange(counts[name]) + 1):
                     raise SystemExit(f"the history does not have the times from 1 to {counts[name]}")
-            summary["bytes"] = sum(path.stat().st_size for path in Path("run").rglob("*.pack"))
+            for member, pattern in (("bytes", "[0-9]*.pack"), ("copy_bytes", "output-*.pack")):
+                summary[member] = sum(path.stat().st_size for path in Path("run").rglob(pattern))
             os.chdir("..")
             return summary
 
         def measure_extensions(name: str) -> Summary:
             if name == "short" or counts[name] == 0:
-                counts[name] = 0
-                extend_run(name, 10 if name == "short" else record_count)
+                start_run(name, 10 if name == "short" else record_count)
             resumed = extend_run(name, 1)
             seconds = extend_run(name, added_count + 1)["wall_seconds"] - resumed["wall_seconds"]
             return {**resumed, "append_ms": 1000 * seconds / added_count}
 
-        for name in counts:
-            os.makedirs(name, exist_ok=True)
-            shutil.copy("forcing.nc", name)
         short, long = runner.compare(measure_extensions, list(counts))
-        for member, title in (("append_ms", "append, ms"), ("wall_seconds", "resume, s"), ("bytes", "packs, bytes")):
-            print_row(f"{location}: {title} at record 10", get_values(short, member))
+        for member, title in (("append_ms", "append, ms"), ("wall_seconds", "resume, s"),
+                              ("bytes", "checkpoints, bytes")):
+            print_row(f"{arrangement}: {title} at record 10", get_values(short, member))
             print_row(f"At record {record_count:,}, over that", divide_members(long, short, member), "<= 1.2")
+        print_row("Copies of the records then, bytes", get_values(long, "copy_bytes"))
 
 
 def measure_land(runner: Runner) -> None:
@@ -215,9 +249,10 @@ def main() -> None:
     parser.add_argument("--build-directory", type=Path, default=SOURCE_DIRECTORY.parent / "build")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the step counts")
+    parser.add_argument("--port", type=int, default=7400, help="the first of five ports for nodes on separate disks")
     parser.add_argument("groups", nargs="+", choices=GROUPS)
     options = parser.parse_args()
-    runner = Runner(options.build_directory.resolve(), options.repeats, options.scale)
+    runner = Runner(options.build_directory.resolve(), options.repeats, options.scale, options.port)
     print_header()
     for group in options.groups:
         with tempfile.TemporaryDirectory(dir=runner.build_directory) as directory:
