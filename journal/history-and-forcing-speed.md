@@ -128,3 +128,8 @@ and a profile. With the wind a step has 1.7 times as many tasks, two of every th
 | With a record of 537 MB every 50 steps | 189 |
 | With forcing | Not measured. The command that writes it had left no store, probably because its 3-D fields took it past a limit of 40 s. It no longer creates those |
 | With checkpoints | Not measured: the time limit ended the run after about 80 s |
+
+### Second series
+
+1. Is the wind's 0.77 real? The plain run, the wind in its own task and the wind in the solver's task alternate on one build of the runtime.
+2. What do forcing, the history and a checkpoint each cost `ocean`? One process alternates phases with each, so that the start-up is paid once.
