@@ -55,7 +55,7 @@ REPRISE_INLINE bool add_number(reprise_type type, const void* data, std::uint64_
       (expected[count] & (detail::action_is_local | detail::action_is_last)) != 0 || task.has_result ||
       !accesses.matches(state, expected))
     return false;
-  state.cursor = expected + count + 1;
+  state.accept_prediction(expected + count, 1);
   state.argument_digest = detail::mix_hash(state.argument_digest, argument_hash);
   return true;
 }

@@ -1,6 +1,7 @@
 add_executable(fortran_program fortran_tasks.f90 fortran_program.f90)
 add_executable(c_program c_program.c)
-foreach(program fortran_program c_program)
+add_executable(position_program position_program.cpp)
+foreach(program fortran_program c_program position_program)
   target_link_libraries(${program} PRIVATE reprise::reprise)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
@@ -11,7 +12,7 @@ target_compile_options(fortran_program PRIVATE -g -std=f2018)
 target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
 
 reprise_add_test(bindings_test SOURCES bindings_test.cpp LIBRARIES reprise_c_bindings
-                 DEPENDS reprise_cli fortran_program c_program mixed PROCESSORS 2)
+                 DEPENDS reprise_cli fortran_program c_program position_program mixed PROCESSORS 2)
 
 foreach(extension c f90)
   add_executable(predicate_program_${extension} predicate_program.${extension})

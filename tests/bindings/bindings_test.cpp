@@ -89,6 +89,13 @@ TEST_P(Bindings, CProgramReplaysAndFinishesAtExit) {
   }
 }
 
+TEST(CLaunch, ReplayedLaunchOfAnotherNodeAdvancesThePosition) {
+  const RunResult result =
+      run_reprise({"--nodes", "2", "--workers", "1"}, {REPRISE_BINARY_DIRECTORY "/test-bin/position_program"});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_GT(get_replayed_fraction(result), 0.5);
+}
+
 TEST_P(Bindings, MixedLibrariesShareOneTrace) {
   const RunResult result = run_program({get_program_path("mixed")});
   EXPECT_THAT(result.standard_output, ContainsRegex("^biomass 0\\.[1-9]"));

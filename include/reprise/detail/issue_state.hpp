@@ -162,6 +162,11 @@ struct IssueState {
     return field_handles[load_value<std::uint32_t>(halves + field_key_shift / 8)] == access.field &&
            subsets.decode(access.subset) == (load_value<std::uint32_t>(halves) ^ privilege);
   }
+  /// Advances past the predicted launch that ends with the word `action` and has `position_count` stream positions.
+  REPRISE_INLINE void accept_prediction(const std::uint64_t* action, std::uint64_t position_count) {
+    cursor = action + 1;
+    next_position.store(next_position.load(std::memory_order_relaxed) + position_count, std::memory_order_relaxed);
+  }
   REPRISE_INLINE std::byte* allocate(std::size_t size) {
     if (size > static_cast<std::size_t>(arena_end - arena_cursor)) [[unlikely]] {
       grow_arena(size);
@@ -237,11 +242,7 @@ REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& tas
   if (*expected++ == header && (options.form == Form::single || *expected++ == options.form_value) &&
       accesses.matches(state, expected)) [[likely]] {
     expected += accesses.get_count();
-    state.cursor = expected + 1;
-    const std::uint64_t position_count =
-        options.form == Form::index ? std::max<std::uint64_t>(options.form_value, 1) : 1;
-    IssueState::next_position.store(IssueState::next_position.load(std::memory_order_relaxed) + position_count,
-                                    std::memory_order_relaxed);
+    state.accept_prediction(expected, options.form == Form::index ? std::max<std::uint64_t>(options.form_value, 1) : 1);
     return *expected;
   }
   return state.append_launch(header, options.form_value, accesses.get_span(state),
