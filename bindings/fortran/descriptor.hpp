@@ -17,12 +17,15 @@ using Descriptor = const CFI_cdesc_t*;
 /// Returns `value`, or throws if it is less than `minimum`.
 std::size_t check_minimum(std::string_view name, std::int64_t value, std::int64_t minimum);
 
-/// Tests the first element of `array`, which must exist and have a derived type.
-inline bool holds_future(const CFI_cdesc_t& array) {
-  return array.elem_len == sizeof(reprise_future) &&
-         std::memcmp(static_cast<const std::byte*>(array.base_addr) + offsetof(reprise_future, type_tag),
-                     &future_type_tag, sizeof future_type_tag) == 0;
+/// `element` must exist and have a derived type.
+inline bool is_future_element(const void* element, std::size_t element_size) {
+  return element_size == sizeof(reprise_future) &&
+         std::memcmp(static_cast<const std::byte*>(element) + offsetof(reprise_future, type_tag), &future_type_tag,
+                     sizeof future_type_tag) == 0;
 }
+
+/// Tests the first element of `array`, which must exist and have a derived type.
+inline bool holds_future(const CFI_cdesc_t& array) { return is_future_element(array.base_addr, array.elem_len); }
 
 /// The type of a descriptor of one number or one future. REPRISE_BYTE for any other descriptor.
 [[gnu::always_inline]] inline reprise_type get_scalar_type(const CFI_cdesc_t& scalar) {

@@ -57,6 +57,7 @@ class GfortranArguments {
   static constexpr std::size_t value_count = 10;
   static constexpr std::size_t path_index = 8;
   using Values = std::array<Descriptor, value_count>;
+  using Lengths = std::array<std::size_t, value_count>;
 
   /// Each returns null for an absent argument.
   Descriptor convert_accesses(const GfortranDescriptor* accesses) {
@@ -77,19 +78,25 @@ class GfortranArguments {
     return path != nullptr ? &add_descriptor(const_cast<char*>(path), 0, 0, CFI_type_char) : nullptr;
   }
 
-  /// `hidden_arguments` follow `default_result`. Throws if the compiler has passed too little.
-  void assign_text_lengths(Values& values, std::va_list hidden_arguments) {
+  /// `hidden_arguments` follow `default_result`. From version 13 on, only `output_path` has a length.
+  static Lengths read_lengths(std::va_list hidden_arguments) {
+    if (is_polymorphic) return {va_arg(hidden_arguments, std::size_t)};
+    for (std::size_t index = 1; index < value_count; ++index) va_arg(hidden_arguments, const char*);
+    Lengths lengths;
+    for (std::size_t& length : lengths) length = va_arg(hidden_arguments, std::size_t);
+    return lengths;
+  }
+  /// Throws if the compiler has passed too little.
+  void assign_text_lengths(Values& values, const Lengths& lengths) {
     if constexpr (is_polymorphic) {
-      const auto length = va_arg(hidden_arguments, std::size_t);
-      if (values[path_index] != nullptr) const_cast<CFI_cdesc_t*>(values[path_index])->elem_len = length;
-    } else {
-      Lengths lengths;
-      if (read_text_lengths(hidden_arguments, lengths) || has_general_value_) correct_texts(values, lengths);
+      if (values[path_index] != nullptr) const_cast<CFI_cdesc_t*>(values[path_index])->elem_len = lengths[0];
+    } else if (has_general_value_ || has_nonzero_length(lengths)) {
+      correct_texts(values, lengths);
     }
   }
 
   /// The type of a descriptor of one number, without a conversion. REPRISE_BYTE for any other descriptor. A result of
-  /// REPRISE_INT32 holds only unless may_have_wide_text().
+  /// REPRISE_INT32 holds only unless may_have_text().
   static reprise_type get_number_type(const GfortranDescriptor& value) {
     using enum GfortranDescriptor::Type;
     if (value.rank != 0 || value.address == nullptr || (value.type != real && value.type != integer) ||
@@ -100,9 +107,16 @@ class GfortranArguments {
     if (value.element_size == sizeof(float)) return value.type == real ? REPRISE_FLOAT : REPRISE_INT32;
     return REPRISE_BYTE;
   }
-  static bool may_have_wide_text(std::va_list hidden_arguments) {
-    Lengths lengths;
-    return !is_polymorphic && read_text_lengths(hidden_arguments, lengths);
+  /// Like get_number_type(), or REPRISE_FUTURE.
+  static reprise_type get_scalar_type(const GfortranDescriptor& value) {
+    if (value.type != GfortranDescriptor::Type::derived) [[likely]]
+      return get_number_type(value);
+    const bool is_future = value.rank == 0 && value.address != nullptr && !is_polymorphic_text(value) &&
+                           is_future_element(value.address, value.element_size);
+    return is_future ? REPRISE_FUTURE : REPRISE_BYTE;
+  }
+  static bool may_have_text(std::va_list hidden_arguments) {
+    return !is_polymorphic && has_nonzero_length(read_lengths(hidden_arguments));
   }
 
  private:
@@ -111,16 +125,13 @@ class GfortranArguments {
   static constexpr bool is_polymorphic = REPRISE_GFORTRAN_VERSION > 12;
 
   using Storage = CFI_CDESC_T(CFI_MAX_RANK);
-  using Lengths = std::array<std::size_t, value_count>;
 
   static bool is_polymorphic_text(const GfortranDescriptor& value) {
     return is_polymorphic && (value.text_length != 0 || value.dynamic_type->name_hash == wide_text_hash);
   }
-  /// Returns whether any length is not 0.
-  static bool read_text_lengths(std::va_list hidden_arguments, Lengths& lengths) {
-    for (std::size_t index = 1; index < value_count; ++index) va_arg(hidden_arguments, const char*);
+  static bool has_nonzero_length(const Lengths& lengths) {
     std::size_t length_bits = 0;
-    for (std::size_t& length : lengths) length_bits |= length = va_arg(hidden_arguments, std::size_t);
+    for (const std::size_t length : lengths) length_bits |= length;
     return length_bits != 0;
   }
 

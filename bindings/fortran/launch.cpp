@@ -110,6 +110,69 @@ REPRISE_INLINE bool add_scalar_list(const Add& add, ArgumentList list) {
   }
 }
 
+#ifdef REPRISE_GFORTRAN_VERSION
+
+/// The arguments of a call, as gfortran passes them.
+struct GfortranLaunch {
+  const reprise_task_type* task_type;
+  const GfortranDescriptor* accesses;
+  std::array<const GfortranDescriptor*, ScalarArguments::capacity> arguments;
+  reprise_future* result;
+  const void* return_address;
+};
+
+REPRISE_INLINE bool is_contiguous(const GfortranDescriptor* accesses) {
+  return accesses != nullptr && accesses->address != nullptr && accesses->dimensions[0].stride == 1;
+}
+
+REPRISE_INLINE std::span<const reprise_access> get_accesses(const GfortranDescriptor& accesses) {
+  const GfortranDescriptor::Dimension& dimension = accesses.dimensions[0];
+  return {static_cast<const reprise_access*>(accesses.address),
+          static_cast<std::size_t>(std::max<std::ptrdiff_t>(0, dimension.upper_bound - dimension.lower_bound + 1))};
+}
+
+/// Issues a single launch without converting its descriptors. Returns false, with no effect, unless each argument is a
+/// number or a future.
+[[gnu::noinline, gnu::flatten]] bool try_scalar_launch(const GfortranLaunch& launch) try {
+  BindingState& state = get_binding_state();
+  const std::span accesses = get_accesses(*launch.accesses);
+  ScalarArguments::Storage storage;
+  ScalarArguments arguments(storage);
+  const auto visit = [&](const GfortranDescriptor& value) {
+    return arguments.add_scalar(state.futures, GfortranArguments::get_scalar_type(value), value.address);
+  };
+  const auto& list = launch.arguments;
+  if (!is_scalar_launch_valid(launch.task_type, accesses.size(), launch.result) ||
+      !visit_arguments(visit, list[0], list[1], list[2], list[3], list[4], list[5], list[6], list[7]))
+    return false;
+  issue_scalar_launch(state, launch.task_type, accesses, arguments, launch.result,
+                      state.call_sites.get_call_site(launch.return_address));
+  return true;
+} catch (...) {
+  report_current_error("reprise_launch");
+}
+
+/// `general` lacks `output_path` and `default_result`.
+[[gnu::noinline]] void convert_launch(const GfortranLaunch& launch, GeneralOptions general, const char* output_path,
+                                      const GfortranDescriptor* default_result,
+                                      const GfortranArguments::Lengths& lengths) {
+  GfortranArguments converter;
+  GfortranArguments::Values values{};
+  report_errors("reprise_launch", [&] {
+    for (std::size_t index = 0; index < launch.arguments.size(); ++index)
+      values[index] = converter.convert_value(launch.arguments[index]);
+    values[GfortranArguments::path_index] = converter.convert_path(output_path);
+    values.back() = converter.convert_value(default_result);
+    converter.assign_text_lengths(values, lengths);
+  });
+  general.output_path = values[GfortranArguments::path_index];
+  general.default_result = values.back();
+  issue_launch(launch.task_type, converter.convert_accesses(launch.accesses),
+               std::span(values).first<ArgumentList::extent>(), launch.result, general, launch.return_address);
+}
+
+#endif
+
 }  // namespace
 
 #ifdef REPRISE_GFORTRAN_VERSION
@@ -123,45 +186,40 @@ extern "C" [[gnu::flatten]] void __reprise_MOD_reprise_launch(
     const std::array<int, 2>* placement, const char* output_path, const reprise_future* predicate,
     const double* threshold, const GfortranDescriptor* default_result, ...) {
   std::va_list hidden_arguments;
-  if (result == nullptr && point_count == nullptr && placement == nullptr && output_path == nullptr &&
-      predicate == nullptr && threshold == nullptr && default_result == nullptr && accesses != nullptr &&
-      accesses->address != nullptr && accesses->dimensions[0].stride == 1) [[likely]] {
-    const auto hash_arguments = [&](const auto& add) {
-      bool has_int32 = false;
-      const auto visit = [&](const GfortranDescriptor& value) {
-        const reprise_type type = GfortranArguments::get_number_type(value);
-        has_int32 |= type == REPRISE_INT32;
-        return add(type, value.address);
-      };
-      return visit_arguments(visit, argument1, argument2, argument3, argument4, argument5, argument6, argument7,
-                             argument8) &&
-             !(has_int32 && GfortranArguments::may_have_wide_text(hidden_arguments));
+  bool is_single = point_count == nullptr && placement == nullptr && output_path == nullptr && predicate == nullptr &&
+                   threshold == nullptr && default_result == nullptr && is_contiguous(accesses);
+  if (is_single) [[likely]] {
+    std::uint64_t hash = 0;
+    bool has_int32 = false;
+    const auto visit = [&](const GfortranDescriptor& value) {
+      const reprise_type type = GfortranArguments::get_number_type(value);
+      has_int32 |= type == REPRISE_INT32;
+      return add_number(type, value.address, hash, [](auto...) {});
     };
-    const GfortranDescriptor::Dimension& dimension = accesses->dimensions[0];
-    const std::span access_list(static_cast<const reprise_access*>(accesses->address),
-                                std::max<std::ptrdiff_t>(0, dimension.upper_bound - dimension.lower_bound + 1));
-    va_start(hidden_arguments, default_result);
-    const bool is_skipped = skip_remote_launch(*task_type, access_list, hash_arguments);
-    va_end(hidden_arguments);
-    if (is_skipped) [[likely]]
+    const bool has_only_numbers =
+        visit_arguments(visit, argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8);
+    if (has_int32 || !has_only_numbers) {
+      va_start(hidden_arguments, default_result);
+      is_single = !GfortranArguments::may_have_text(hidden_arguments);
+      va_end(hidden_arguments);
+    }
+    if (is_single && has_only_numbers && result == nullptr && *task_type != nullptr &&
+        match_remote_launch(*reinterpret_cast<const TaskType*>(*task_type), convert_accesses(get_accesses(*accesses)),
+                            hash)) [[likely]]
       return;
   }
-  GfortranArguments converter;
+  const GfortranLaunch launch{*task_type,
+                              accesses,
+                              {argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8},
+                              result,
+                              __builtin_return_address(0)};
+  if (is_single && try_scalar_launch(launch)) [[likely]]
+    return;
   va_start(hidden_arguments, default_result);
-  const GfortranArguments::Values values = report_errors("reprise_launch", [&] {
-    GfortranArguments::Values converted{converter.convert_value(argument1),  converter.convert_value(argument2),
-                                        converter.convert_value(argument3),  converter.convert_value(argument4),
-                                        converter.convert_value(argument5),  converter.convert_value(argument6),
-                                        converter.convert_value(argument7),  converter.convert_value(argument8),
-                                        converter.convert_path(output_path), converter.convert_value(default_result)};
-    converter.assign_text_lengths(converted, hidden_arguments);
-    return converted;
-  });
+  const GfortranArguments::Lengths lengths = GfortranArguments::read_lengths(hidden_arguments);
   va_end(hidden_arguments);
-  issue_launch(*task_type, converter.convert_accesses(accesses), std::span(values).first<ArgumentList::extent>(),
-               result,
-               {point_count, placement, values[GfortranArguments::path_index], predicate, threshold, values.back()},
-               __builtin_return_address(0));
+  convert_launch(launch, {point_count, placement, nullptr, predicate, threshold, nullptr}, output_path, default_result,
+                 lengths);
 }
 
 #else
