@@ -160,13 +160,15 @@ def measure_long_history(runner: Runner) -> None:
 
         def extend_run(name: str, count: int) -> Summary:
             os.chdir(name)
+            old_packs = set(Path("run").rglob("*.pack"))
             summary = run_records(counts[name] + count, "--resume" if counts[name] != 0 else "")
             counts[name] += count
             with xarray.open_dataset("history.zarr", engine="zarr", decode_times=False) as history:
                 if not np.array_equal(history.time, np.arange(counts[name]) + 1):
                     raise SystemExit(f"the history does not have the times from 1 to {counts[name]}")
-            for member, pattern in (("bytes", "[0-9]*.pack"), ("copy_bytes", "output-*.pack")):
-                summary[member] = sum(path.stat().st_size for path in Path("run").rglob(pattern))
+            packs, copies = set(Path("run").rglob("[0-9]*.pack")), set(Path("run").rglob("output-*.pack"))
+            for member, paths in (("new_bytes", packs - old_packs), ("bytes", packs), ("copy_bytes", copies)):
+                summary[member] = sum(path.stat().st_size for path in paths)
             os.chdir("..")
             return summary
 
@@ -179,7 +181,7 @@ def measure_long_history(runner: Runner) -> None:
 
         short, long = runner.compare(measure_extensions, list(counts))
         for member, title in (("append_ms", "append, ms"), ("wall_seconds", "resume, s"),
-                              ("bytes", "checkpoints, bytes")):
+                              ("new_bytes", "its checkpoints, bytes"), ("bytes", "all checkpoints, bytes")):
             print_row(f"{arrangement}: {title} at record 10", get_values(short, member))
             print_row(f"At record {record_count:,}, over that", divide_members(long, short, member), "<= 1.2")
         print_row("Copies of the records then, bytes", get_values(long, "copy_bytes"))
