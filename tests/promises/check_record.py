@@ -119,19 +119,29 @@ class Checker:
             if resumed_position < acknowledged:
                 yield f"{log.path}: epoch {epoch} resumed at {resumed_position}, after {acknowledged} was acknowledged"
 
-    def check_epochs(self) -> Iterator[str]:
-        """An epoch has one coordinator, and acknowledges no position beyond the first that a later epoch shows."""
-        coordinators: dict[int, set[Path]] = {}
+    def list_epoch_ranges(self) -> list[tuple[int, int, int]]:
+        """Returns each epoch in order, with the lowest and the highest position that its coordinator has shown."""
         positions: dict[int, set[int]] = {}
-        for log, (_, epoch, position) in get_events(self.record.commands, "coordinator"):
-            coordinators.setdefault(epoch, set()).add(log.path.parent)
+        for _, (_, epoch, position) in get_events(self.record.commands, "coordinator"):
             positions.setdefault(epoch, set()).add(position)
+        return [(epoch, min(shown), max(shown)) for epoch, shown in sorted(positions.items())]
+
+    def check_epochs(self) -> Iterator[str]:
+        """An epoch has one coordinator, and acknowledges no position beyond that at which a later epoch starts."""
+        coordinators: dict[int, set[Path]] = {}
+        for log, (_, epoch, _) in get_events(self.record.commands, "coordinator"):
+            coordinators.setdefault(epoch, set()).add(log.path.parent)
         yield from (f"epoch {epoch} had the coordinators {sorted(map(str, paths))}"
                     for epoch, paths in coordinators.items() if len(paths) > 1)
-        for earlier, later in itertools.pairwise(sorted(positions)):
-            if max(positions[earlier]) > min(positions[later]):
-                yield (f"epoch {earlier} acknowledged position {max(positions[earlier])}, although epoch {later} ran "
-                       f"from position {min(positions[later])}")
+        start_positions = {epoch: position for _, (epoch, position) in get_events(self.record.commands, "epoch_start")}
+        for (earlier, _, highest), (later, lowest, _) in itertools.pairwise(self.list_epoch_ranges()):
+            if highest > (start_position := start_positions.get(later, lowest)):
+                yield f"epoch {earlier} acknowledged position {highest}, but epoch {later} started at {start_position}"
+
+    def check_shown_positions(self) -> Iterator[str]:
+        for (earlier, _, highest), (later, lowest, _) in itertools.pairwise(self.list_epoch_ranges()):
+            if highest > lowest:
+                yield f"the status showed position {highest} in epoch {earlier}, and {lowest} in epoch {later}"
 
     def check_minorities(self) -> Iterator[str]:
         """Removed machines that are started again, and reach only each other, run no task and have no coordinator."""
@@ -261,7 +271,7 @@ class Checker:
             self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_epochs,
             self.check_minorities, self.check_planned_changes, self.check_survivable_losses, self.check_progress,
             self.check_kept_checkpoint, self.check_output_files, self.check_history, self.check_series,
-            self.check_standard_output, self.check_exit_statuses, self.check_replay]
+            self.check_shown_positions, self.check_standard_output, self.check_exit_statuses, self.check_replay]
         return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
 
     def format_summary(self) -> str:

@@ -235,7 +235,13 @@ class CheckerTest(unittest.TestCase):
     def test_rejects_an_acknowledgement_of_a_deposed_epoch(self) -> None:
         self.append_events(self.command, ["coordinator", 2e9, 101, 10**9], ["coordinator", 2e9, 100, 10**9 + 1],
                            ["coordinator", 2e9, 101, 10**9 + 2])
-        self.assertEqual(self.list_failed_checks(), {"check_epochs"})
+        self.assertEqual(self.list_failed_checks(), {"check_epochs", "check_shown_positions"})
+
+    def test_rejects_a_status_before_the_start_of_its_epoch(self) -> None:
+        self.append_events(self.command, ["coordinator", 2e9, 100, 10**9 + 1], ["coordinator", 2e9, 101, 10**9])
+        with self.command.with_suffix(".stderr").open("a") as file:
+            print(f"reprise: epoch 101 starts on 2 of 2 nodes from the checkpoint at task {10**9 + 1}", file=file)
+        self.assertEqual(self.list_failed_checks(), {"check_shown_positions"})
 
     def test_rejects_activity_among_removed_machines(self) -> None:
         self.append_driver_event("minority", 2e9, 3e9, [self.record.name])

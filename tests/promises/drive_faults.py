@@ -264,7 +264,7 @@ def main() -> int:
         deployment.kill_commands(list(deployment.observers))
     # With --startup-timeout, a majority that lacks the newest state may use an epoch's number again.
     if not check_directories(deployment.record_directories, required_features=list_required_features(options),
-                             omitted_checks=["check_epochs"]):
+                             omitted_checks=["check_epochs", "check_shown_positions"]):
         return 1
     shutil.rmtree(directory)
     return 0

@@ -4,6 +4,7 @@ import hashlib
 import json
 import math
 import os
+import re
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
@@ -91,6 +92,10 @@ def read_log(path: Path, parsed_lines: dict[bytes, tuple[str, list[Any]]]) -> Lo
         log.events[name].append(members)
         if name == "step" and members[2] and log.events["task"]:
             log.has_progressed = True
+    if path.with_suffix(".stderr").exists():
+        messages = path.with_suffix(".stderr").read_text(errors="replace")
+        log.events["epoch_start"] += [[int(epoch), int(position)] for epoch, position in re.findall(
+            r"epoch (\d+) starts on \d+ of \d+ nodes from the checkpoint at task (\d+)", messages)]
     return log
 
 

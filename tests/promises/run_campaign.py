@@ -27,6 +27,7 @@ PROMISES = {
         ["check_acknowledgements", "check_task_times", "check_resumed_positions"],
         LOSSES + OUTAGES + ["roll_back_disk", "replace_disks"]),
     "no two epochs are active, and removed machines form none": (["check_epochs", "check_minorities"], RETURNS),
+    "the acknowledged position in the status never decreases": (["check_shown_positions"], OUTAGES),
     "a drain, a join or a resize repeats no work": (["check_planned_changes"], CHANGES),
     "the losses that the status calls survivable are survived": (
         ["check_survivable_losses"], ["lose_machines", "lose_domain"]),
