@@ -422,7 +422,7 @@ void Analyzer::add_fill(const Point& point, const TileSlice& destination, GhostF
                                .access_types = nullptr});
 }
 
-bool Analyzer::add_flat_view(std::size_t access_index, Privilege privilege) {
+[[gnu::always_inline]] inline bool Analyzer::add_flat_view(std::size_t access_index, Privilege privilege) {
   AccessPlan& plan = *point_plans_[access_index];
   AccessPlan* view_plan = &plan;
   std::byte* direct_memory = nullptr;

@@ -25,8 +25,8 @@ void apply_writes(std::span<const Coherence::Invalidation>& writes, std::uint64_
 
 }  // namespace
 
-std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const std::uint32_t> distances,
-                                                                const DependenceGraph& links, std::size_t operation) {
+[[gnu::flatten]] std::span<const std::uint32_t> OperationIssuer::link_entry_uses(
+    std::span<const std::uint32_t> distances, const DependenceGraph& links, std::size_t operation) {
   entry_distances_.clear();
   const std::uint64_t index = scheduler_.get_issued_count();
   links.find_entry_conflicts(operation, scheduler_.get_first_pending(), [&](std::uint64_t predecessor) {

@@ -14,7 +14,7 @@ struct NodeLayout {
 };
 
 /// The tile at whose home `point` of `launch` runs.
-inline Placement place_task(const Registry& registry, LaunchView launch, std::uint64_t point) {
+[[gnu::always_inline]] inline Placement place_task(const Registry& registry, LaunchView launch, std::uint64_t point) {
   if (launch.get_form() == detail::Form::placed) return launch.get_placement();
   const FieldEntry* field = nullptr;
   const SubsetEntry* subset = nullptr;
