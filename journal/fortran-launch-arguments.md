@@ -39,3 +39,23 @@ A Fortran wrapper would hide the caller's return address, which locates a launch
 A launch of another node is now matched on gfortran's own descriptors, and reads the hidden lengths only if it has a 32-bit integer, which
 could be a wide text. In three alternating runs on a quiet EPYC it took 29.8 ns (29.1-53.2), against 23.2 (23.0-23.7) for 0.5.0. On a loaded machine
 the change alone gave 25 to 20 ns. **It is still slower than the release.** The caller's 19 further pushes remain, and they belong to the `type(*)` dummies.
+
+**Further attempts.** The best of 9 repeats in each of 5 to 9 alternating runs of `launch-cost` on a busy EPYC, in ns. The release took 15.2 to 16.4 for a
+launch of another node and 70 to 71 for a local one in the same series.
+
+| Change | Of another node | Local | Kept |
+| --- | --- | --- | --- |
+| Before | 19.1-19.7 | 81-84 | |
+| The entry point only matches, and a single launch of numbers and futures is issued from gfortran's descriptors | 18.2-19.1 | 71-72 | Yes |
+| The same with the comparison inlined | 20.1 | | No |
+| Loading each handle as two halves, since the caller stores it so; by itself and with inlining | 19.9; 33 | | No |
+| Named parameters for the hidden lengths instead of a `va_list`; by itself and with inlining | 19.8; 34 | | No |
+| The comparison without unrolling, which saves four pushes | 18.1 | | No: within the noise |
+
+We had expected failed store forwarding to explain the gap, and it does not. The caller alone makes 65 stores, 30 of them pushes, so the
+store queue is the likely limit; these machines have no counters to confirm that. The nine unused dummies cannot go, since they make ten hidden lengths
+readable. Optional `value` dummies would cost one push instead of two, but as far as we know their hidden flags precede the lengths, so they were not tried.
+
+**A bug on that path.** `match_remote_launch` did not advance `IssueState::next_position`, so in C and Fortran the position that other threads and the
+numbered units read lagged until the fragment's end, in 0.5.0 too. Three programs in which a thread replaces a task's input gave the right result
+nevertheless. Both paths now call `accept_prediction`, and `CLaunch.ReplayedLaunchOfAnotherNodeAdvancesThePosition` tests the position itself.
