@@ -124,3 +124,28 @@ The excess is the final checkpoint, tiles that the balancer has moved, whose con
 0.47 s (0.11-0.75) for each. All 12 checksums were equal, and no work was repeated. The 17th node was active for 14 s, which may hide up to 0.3 s of each.
 
 Second question: do idle cores bring `C` down far enough, and what does an interval of 15 s trade? Groups of 4-core machines answer that.
+
+**With idle cores,** at 6a79c2cb. Twelve 8-core machines each ran the case itself, with 3 nodes on one disk, since 4 do not fit it. Groups of 4 machines of 4 cores ran the program as above.
+Each setup had one checksum, in 38 and 12 finished runs of 60 to 210 s.
+
+| | 3 local nodes, 8 cores | 4 machines of 4 cores |
+| --- | --- | --- |
+| First acknowledgement, s | Median 28 (24 to over 84), above 45 in 3 of 25 | Median 45 (34-54), 7 runs |
+| Loop with and without checkpoints, s | 74/61, 82/81, 78/69, 82/81, 102/89, 94/91, 93/91, 95/86: 7.8% | 92/88, 118/105: 9% |
+| Of that, the first snapshot's stall | 3 s, or 3.7% | |
+| A later checkpoint | A stall of 0.6 to 1 s, every 25 to 45 s | 1.2 to 3.5 s, every 33 to 39 s |
+| With `--checkpoint-interval 15` | | 113/88, 102/105: 12% |
+| `lost_seconds` of a kill with a spare | 3, 11, 25, 33, 42, 19, 19, 37, 82, 83: mean 35 | 5, 36, 41, 28, 28, 49: mean 31 |
+| Wall time lost, against the same machine's runs without a kill; against 119 s | 2, 16, 25, 24, 44, 10, 50, 83: mean 32 | 8, 60, 39, 54, 37, 65: mean 44 |
+
+The kill times came from 12 and 6 equal parts of the run. Two local ones fell after its end. The losses of 82 and 83 s are from two machines whose first checkpoint had written only 90% of its 9 GiB by then. Their later checkpoints were slow too,
+and one run ended without its final checkpoint, so their disks were probably slow; that was not measured. Without them the mean is 24 s.
+
+So R4 is missed narrowly on local nodes, and widely through the tunnel. The schedule was left as it is:
+
+| Option | Why not |
+| --- | --- |
+| A shorter interval | The cost is already above its target. At 15 s it was 12%, though from two noisy pairs |
+| A longer one | The loss is already above its target |
+| An earlier first checkpoint | Not tried. It would advance the first acknowledgement by as much, but every run of 6 to 15 s with a large state would pay for it |
+| A spool with `O_DIRECT` or recycled pages, against the stall | Not built. It is the largest part of the local cost, but the stall is these VMs' time for new pages, and a slow disk would then stop the worker |

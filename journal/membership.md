@@ -67,7 +67,7 @@ A timeline showed a second full checkpoint 0.3 s into the next epoch. The drain 
 It now waits 5 s for that repair. The gain was not timed by itself.
 
 The target cannot hold for a large state: the programs wait for a whole checkpoint, which takes 3 to 8 s at 1 GiB a node. It would need the tiles to move by
-migration first, and a new epoch in which the other nodes keep theirs. On separate machines with slow tunnels, 1.1 to 1.5 s passed from the start of a drain to its handover. The loss there was not measured.
+migration first, and a new epoch in which the other nodes keep theirs. On separate machines with slow tunnels, 1.1 to 1.5 s passed from the start of a drain to its handover. journal/checkpoint-interval.md has the loss there: 0.47 s for each.
 
 Under `reprise run`, a machine that had been drained after SIGTERM got a new agent 125 ms later, and then tiles again, so its end still cost a recovery. The launcher now waits 150 s.
 
@@ -107,6 +107,8 @@ The seeds repeat only at the commit "Replace a stalled link although the peer se
 
 Following every notice was rejected for seed 12113: a new run on the drained machines, with the same secret file, would be drawn into the old one. With an equal command it cannot be
 told from a replacement, and joining is then the safer result, since two such runs would write the same files.
+
+With both fixes, `churn` passed seeds 10,200 to 12,999, and the logs of the two seeds show the same events as before, followed by the admission.
 
 Only 60% of the returning nodes are now cut off, so the suite's 20 seeds of `attrition` and of `membership` had 11 and 10 such returns instead of 20 and 15. With 40 seeds each they have 22 and 16.
 
