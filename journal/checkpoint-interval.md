@@ -136,12 +136,13 @@ Each setup had one checksum, in 38 and 12 finished runs of 60 to 210 s.
 | A later checkpoint | A stall of 0.6 to 1 s, every 25 to 45 s | 1.2 to 3.5 s, every 33 to 39 s |
 | With `--checkpoint-interval 15` | | 113/88, 102/105: 12% |
 | `lost_seconds` of a kill with a spare | 3, 11, 25, 33, 42, 19, 19, 37, 82, 83: mean 35 | 5, 36, 41, 28, 28, 49: mean 31 |
-| Wall time lost, against the same machine's runs without a kill; against 119 s | 2, 16, 25, 24, 44, 10, 50, 83: mean 32 | 8, 60, 39, 54, 37, 65: mean 44 |
+| Wall time lost, against the same machine's runs without a kill; against 119 s | 2, 16, 25, 24, 44, 10, 50, 83, 114: mean 41 | 8, 60, 39, 54, 37, 65: mean 44 |
 
 The kill times came from 12 and 6 equal parts of the run. Two local ones fell after its end. The losses of 82 and 83 s are from two machines whose first checkpoint had written only 90% of its 9 GiB by then. Their later checkpoints were slow too,
-and one run ended without its final checkpoint, so their disks were probably slow; that was not measured. Without them the mean is 24 s.
+and one run ended without its final checkpoint, so their disks were probably slow; that was not measured. Without them both means are 24 s.
+One of those machines had no run without a kill, so its 114 s are against the mean of all others, and its second run did not finish.
 
-So R4 is missed narrowly on local nodes, and widely through the tunnel. The schedule was left as it is:
+So the cost and the loss of R4 are missed in every setup, by least on local nodes. The schedule was left as it is:
 
 | Option | Why not |
 | --- | --- |
