@@ -16,6 +16,8 @@ constexpr std::uint64_t min_interval_launch_count = 16;
 constexpr std::uint32_t min_dynamic_interval_count = 3;
 /// How much compiled schedules may lose at the start of a trial, and after they have been faster.
 constexpr Duration initial_saved_time = 5ms, max_saved_time = 20ms;
+/// With longer intervals, the bounds are one interval and this many. The first one refills the workers' caches.
+constexpr Duration::rep max_saved_interval_count = 4;
 constexpr Duration min_probe_backoff = 1s, max_selection_backoff = 8s;
 /// Compiled schedules are tried if a launch or a task is shorter than this.
 constexpr Duration max_compiled_launch_duration = 200us, max_compiled_task_duration = 10us;
@@ -66,7 +68,7 @@ bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_
       dynamic_cost_ < std::max(max_compiled_task_duration / worker_count_, max_dynamic_overhead) * cost_operation_count;
   // Single launches cost the issuing thread as much either way, and one fragment of them keeps few workers busy.
   if (tasks_per_launch < 2 || !has_short_tasks) return false;
-  saved_time_ = initial_saved_time;
+  saved_time_ = std::max(initial_saved_time, dynamic_cost_ * operation_count / cost_operation_count);
   probe_backoff_ = std::clamp(2 * probe_backoff_, min_probe_backoff, max_selection_backoff);
   switch_time_ = now + probe_backoff_;
   return true;
@@ -75,7 +77,8 @@ bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_
 bool ScheduleSelector::should_stay_compiled(Duration now, Duration::rep operation_count) {
   // At equal rates the dynamic scheduler wins, since it adapts to the next change of the load.
   const Duration allowed_duration = dynamic_cost_ * operation_count / cost_operation_count * 15 / 16;
-  saved_time_ = std::min(max_saved_time, saved_time_ + allowed_duration - (now - start_time_));
+  saved_time_ = std::min(std::max(max_saved_time, max_saved_interval_count * allowed_duration),
+                         saved_time_ + allowed_duration - (now - start_time_));
   if (saved_time_ >= Duration::zero()) {
     if (now < switch_time_) return true;
     trial_backoff_ = min_backoff;

@@ -17,17 +17,21 @@ class ScheduleSelection : public ::testing::Test {
     for (const Duration end_time = now_ + 20s; now_ < end_time; retired_count_ += task_count) {
       const bool is_compiled = selector_.should_compile(now_, retired_count_, task_count, 1);
       const bool has_stall = is_compiled && ++compiled_count_ % 400 == 0;
-      const Duration duration = is_compiled ? compiled_duration + (has_stall ? stall_duration : 0ms) : dynamic_duration;
+      Duration duration = is_compiled ? compiled_duration + (has_stall ? stall_duration : 0ms) : dynamic_duration;
+      trial_launch_count_ = is_compiled ? trial_launch_count_ + 1 : 0;
+      if (is_compiled && trial_launch_count_ <= 16) duration += warm_up_duration;
       now_ += duration;
       if (is_compiled) compiled_time += duration;
     }
     return 100 * compiled_time / 20s;
   }
 
-  Duration stall_duration{};  ///< Of every 400th compiled launch.
+  Duration stall_duration{};    ///< Of every 400th compiled launch.
+  Duration warm_up_duration{};  ///< Of each of the first 16 compiled launches after a change.
 
  private:
   std::uint64_t compiled_count_ = 0;
+  std::uint64_t trial_launch_count_ = 0;
   ScheduleSelector selector_{16};
   Duration now_ = 1h;
   std::uint64_t retired_count_ = 0;
@@ -60,6 +64,11 @@ TEST_F(ScheduleSelection, NeverCompilesLongTasks) {
 TEST_F(ScheduleSelection, MeasuresLongerLaunchesWithOneTaskForEachWorker) {
   EXPECT_GE(measure_compiled_percent(2ms, 1ms), 95);
   EXPECT_LE(measure_compiled_percent(1ms, 3ms), 5);
+}
+
+TEST_F(ScheduleSelection, ATrialOfLongLaunchesSurvivesASlowFirstInterval) {
+  warm_up_duration = 1500us;
+  EXPECT_GE(measure_compiled_percent(2ms, 1ms), 95);
 }
 
 TEST_F(ScheduleSelection, NeverCompilesSingleLaunches) { EXPECT_EQ(measure_compiled_percent(50us, 20us, 1), 0); }
