@@ -8,8 +8,6 @@
 namespace reprise {
 namespace {
 
-const bool is_unmoved = std::getenv("TRY_UNMOVED") != nullptr;
-
 /// A move takes tens of microseconds, and the kernel may undo it.
 constexpr Duration min_cpu_move_interval = std::chrono::milliseconds(2);
 /// A longer yield has run another thread.
@@ -50,7 +48,7 @@ void CpuSpreader::yield_cpu(std::size_t worker_index, bool may_move) {
   const Duration start_time = get_system_clock().get_time();
   std::this_thread::yield();
   const Duration now = get_system_clock().get_time();
-  if (is_unmoved || !may_move || layout_.node_count == 1 || now - start_time <= max_idle_yield_duration) return;
+  if (!may_move || layout_.node_count == 1 || now - start_time <= max_idle_yield_duration) return;
   record_cpu(worker_index);
   move_to_free_cpu(worker_index, now);
 }

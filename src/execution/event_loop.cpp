@@ -3,9 +3,6 @@
 namespace reprise {
 namespace {
 
-const bool is_unserved = std::getenv("TRY_UNSERVED") != nullptr;
-const bool is_far_issuing = std::getenv("TRY_FAR_ISSUING") != nullptr;
-
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_batch_size = 64;
@@ -212,9 +209,9 @@ void EventLoop::handle_tick(Duration idle_duration) {
     scheduler_.set_stealing_by_round(frame_interval_.has_value());
   }
   // To move the state of the messages to another core and back takes longer than a short task.
-  scheduler_.set_serving_by_workers(!is_unserved && options_.worker_count > 1 && options_.layout.node_count > 1 &&
-                                    options_.may_spin && has_long_tasks());
-  if (is_far_issuing || scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
+  scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin &&
+                                    has_long_tasks());
+  if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   const std::uint64_t first_pending = scheduler_.get_first_pending();
   const OperationPlan* oldest = scheduler_.is_drained() ? nullptr : scheduler_.get_operation(first_pending).plan;

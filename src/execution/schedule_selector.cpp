@@ -6,8 +6,6 @@
 namespace reprise {
 namespace {
 
-const bool is_dynamic = std::getenv("TRY_DYNAMIC") != nullptr;
-
 using namespace std::chrono_literals;
 
 /// Longer than a typical preemption of a worker.
@@ -36,7 +34,6 @@ constexpr Duration::rep cost_operation_count = 1024;
 
 bool ScheduleSelector::should_compile(Duration now, std::uint64_t retired_count, std::uint64_t task_count,
                                       std::uint64_t launch_count) {
-  if (is_dynamic) return false;
   task_count_ += task_count;
   launch_count_ += launch_count;
   if (has_started_ && (now - start_time_ < min_selection_interval || launch_count_ < min_interval_launch_count ||

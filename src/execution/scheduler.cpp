@@ -9,12 +9,6 @@
 namespace reprise {
 namespace {
 
-const bool is_following = std::getenv("TRY_FOLLOWING") != nullptr;
-const bool is_same_tile = std::getenv("TRY_SAME_TILE") != nullptr;
-const bool is_late_stealing = std::getenv("TRY_LATE_STEALING") != nullptr;
-thread_local std::size_t running_worker = 0;
-thread_local bool has_same_tile = false;
-
 /// Outlasts a long task or a preemption of another worker.
 constexpr auto max_worker_spin_duration = std::chrono::milliseconds(20);
 /// After this, a spinning worker lets background threads and processes use its core.
@@ -23,7 +17,7 @@ constexpr auto worker_yield_delay = std::chrono::microseconds(200);
 constexpr auto cpu_check_delay = std::chrono::microseconds(50);
 /// A spinning worker steals only from one that has had work at two checks this far apart. A short task runs sooner on
 /// the worker whose cache has its tile.
-const auto steal_delay = std::chrono::microseconds(is_late_stealing ? 150 : 10);
+constexpr auto steal_delay = std::chrono::microseconds(10);
 constexpr int polls_per_clock_read = 32;
 /// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
 constexpr std::size_t max_tasks_between_fragments = 64;
@@ -156,13 +150,11 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
     }
     return;
   }
-  const bool is_same_tile = is_continuation && has_same_tile;
-  const std::size_t worker_index = is_following && is_same_tile ? running_worker : operation.plan->worker;
+  const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
     auto order = is_continuation ? -++worker.continuation_count : static_cast<std::int64_t>(operation.index);
-    if (is_same_tile && reprise::is_same_tile) order -= 16;
     if (operation.plan->kind != OperationKind::task) order = ReadyEntry::fold_order;
     worker.ready.push_back({operation.round.load(std::memory_order_relaxed), get_slot(operation), order});
     std::push_heap(worker.ready.begin(), worker.ready.end());
@@ -278,8 +270,6 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
 template <bool IsConcurrent, class Take>
 inline void Scheduler::release_successors(Operation& operation, const Take& take_successor) {
   const std::uint64_t index = operation.index;
-  const std::uint64_t tile =
-      operation.plan->kind == OperationKind::task ? detail::encode_placement(operation.plan->placement) : 0;
   std::uint32_t waiter = 0;
   if constexpr (IsConcurrent) {
     waiter = operation.state.exchange(Operation::finished_state);
@@ -294,7 +284,6 @@ inline void Scheduler::release_successors(Operation& operation, const Take& take
     if (check_predecessors<IsConcurrent>(successor) && !take_successor(successor)) {
       // A task at which a chain has ended starts a longer one once the other tiles have caught up.
       const OperationPlan& plan = *successor.plan;
-      has_same_tile = plan.kind == OperationKind::task && detail::encode_placement(plan.placement) == tile;
       push_ready<IsConcurrent>(successor, plan.kind == OperationKind::task && !plan.is_chained && is_depth_first());
     }
   }
@@ -585,7 +574,6 @@ bool Scheduler::wait_for_work(std::size_t worker_index, Duration start_time, Dur
 void Scheduler::run_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   register_task_thread();
-  running_worker = worker_index;
   SpinPolicy spin_policy(may_spin_);
   WaitHistory waits;
   bool should_steal = true;
@@ -595,7 +583,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
       if (schedules_.run_tasks(worker_index, worker.scratch, is_stopping_)) {
         should_steal = false;
       } else if (Operation* operation = should_steal ? find_operation(worker_index) : take_operation_of(worker_index)) {
-        should_steal = !is_late_stealing && (operation->plan->worker != worker_index || is_depth_first());
+        should_steal = operation->plan->worker != worker_index || is_depth_first();
         run_operation<true>(*operation, worker);
         if (is_serving_by_workers() && has_ready_transfers()) {
           progress_thread_->use_lease([this] {

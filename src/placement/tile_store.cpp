@@ -33,9 +33,6 @@ void TileStore::add_tiles(IndexRange tiles) {
   auto* memory = static_cast<std::byte*>(std::aligned_alloc(cache_line_bytes, size));
   if (memory == nullptr)
     throw Error(fmt::format("a node cannot allocate {} bytes for field \"{}\"", size, field_->name));
-  if (std::getenv("TRY_HUGE_PAGES") != nullptr && size > 8192)
-    madvise(memory + (4096 - reinterpret_cast<std::uintptr_t>(memory) % 4096), (size - 4096) & ~std::size_t{4095},
-            MADV_HUGEPAGE);
   const auto free_memory = [size](std::byte* address) {
     if (size >= min_released_bytes) release_pages(address, size);
     std::free(address);
