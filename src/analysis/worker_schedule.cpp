@@ -57,6 +57,18 @@ void add_list_launches(WorkerSchedule& schedule, std::span<const OperationPlan> 
   }
 }
 
+void set_last_launch_offsets(WorkerSchedule::Lane& lane, std::span<const OperationPlan> plans) {
+  const auto get_record_index = [](const WorkerSchedule::Step& step) { return step.plan->record_index; };
+  for (WorkerSchedule::Step& step : lane.steps) {
+    if (std::ranges::equal_range(lane.steps, get_record_index(step), {}, get_record_index).size() != 1) continue;
+    for (std::uint32_t offset = step.offset; offset < plans.size(); ++offset) {
+      if (plans[offset].is_transfer()) continue;
+      if (plans[offset].record_index != get_record_index(step)) break;
+      step.last_launch_offset = offset;
+    }
+  }
+}
+
 std::uint32_t get_lane_index(const OperationPlan& plan) {
   return plan.is_transfer() ? WorkerSchedule::no_worker : plan.worker;
 }
@@ -139,6 +151,7 @@ std::shared_ptr<WorkerSchedule> ScheduleCompiler::compile_schedule(const Recordi
     lane.steps.push_back({&plan, offset, static_cast<std::uint32_t>(lane.waits.size())});
   }
   add_list_launches(*schedule, plans);
+  if (!schedule->transfers.steps.empty()) set_last_launch_offsets(schedule->lanes[0], plans);
   return schedule;
 }
 

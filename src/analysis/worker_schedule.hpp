@@ -44,6 +44,8 @@ struct WorkerSchedule {
     std::uint32_t wait_end;                  ///< Its waits follow those of the previous step.
     std::uint32_t value_offset = no_offset;  ///< Set if its launch has a ResultLayout.
     std::uint32_t stamp_offset = no_offset;  ///< Set for the worker's last point of such a launch.
+    /// Set if this is the only task of lane 0 in its launch: the offset of the launch's last task in any lane.
+    std::uint32_t last_launch_offset = no_offset;
   };
   struct Lane {
     std::vector<Step> steps;

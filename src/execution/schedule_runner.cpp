@@ -17,6 +17,8 @@ constexpr std::uint64_t lane_scan_period = 32;
 constexpr int max_busy_poll_count = 128;
 /// The workers may be polling a nearer entry.
 constexpr std::size_t entry_prefetch_distance = 3;
+/// A few exchanges through shared memory. Without a bound, a transfer that depends on the delayed task would deadlock.
+constexpr Duration max_issuer_task_delay = std::chrono::microseconds(20);
 
 }  // namespace
 
@@ -288,9 +290,21 @@ bool ScheduleRunner::run_step(std::size_t lane_index, WorkerScratch& scratch) {
   return entry != nullptr;
 }
 
+bool ScheduleRunner::should_delay_issuer_task(const Entry& entry) {
+  const WorkerSchedule::Step& step = entry.schedule->lanes[0].steps[lanes_[0].step_index];
+  if (step.last_launch_offset == WorkerSchedule::no_offset) return false;
+  remove_finished_transfers();
+  if (transfers_.empty() || transfers_.front().operation > entry.first_operation + step.last_launch_offset)
+    return false;
+  const Duration now = get_system_clock().get_time();
+  const std::uint64_t operation = entry.first_operation + step.offset;
+  if (std::exchange(delayed_operation_, operation) != operation) delay_end_time_ = now + max_issuer_task_delay;
+  return now < delay_end_time_;
+}
+
 // After an exception the lane stays locked, so the task that has failed does not run again.
 std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& scratch, ProgressThread* progress_thread,
-                                             absl::FunctionRef<void()> after_task) {
+                                             bool may_delay, absl::FunctionRef<void()> after_task) {
   const auto count_poll = [this] {
     issuer_poll_count_.store(issuer_poll_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   };
@@ -298,6 +312,7 @@ std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& s
   if (is_issuer_lane_locked_.exchange(true, std::memory_order_acquire)) return 0;
   std::size_t count = 0;
   for (const Entry* entry = nullptr; count < limit && (entry = find_ready_step(0)) != nullptr; ++count) {
+    if (may_delay && should_delay_issuer_task(*entry)) break;
     {
       const ProgressThread::Lease lease(progress_thread);
       run_ready_step(0, *entry, scratch);

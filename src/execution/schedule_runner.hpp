@@ -46,9 +46,10 @@ class ScheduleRunner {
   /// Publishes the fragments that follow no unfinished operation of another kind, and returns whether there were any.
   bool start_fragments(std::uint64_t first_pending);
   /// Runs up to `limit` tasks of lane 0, each under a lease of `progress_thread`, and returns their number. Calls
-  /// `after_task` after each.
+  /// `after_task` after each. If `may_delay`, the lane's only task of a launch briefly waits for that launch's
+  /// transfers, which would otherwise wait for the task.
   std::size_t run_issuer_tasks(std::size_t limit, WorkerScratch& scratch, ProgressThread* progress_thread,
-                               absl::FunctionRef<void()> after_task);
+                               bool may_delay, absl::FunctionRef<void()> after_task);
   /// Calls `unblock` with the index of each transfer whose predecessors have finished, once.
   void unblock_transfers(absl::FunctionRef<void(std::uint64_t)> unblock);
   /// Completes the lists whose points on this node have finished, and returns their number.
@@ -155,6 +156,8 @@ class ScheduleRunner {
   void run_ready_step(std::size_t lane_index, const Entry& entry, WorkerScratch& scratch);
   /// Returns false if no step is ready.
   bool run_step(std::size_t lane_index, WorkerScratch& scratch);
+  /// `entry` is a result of find_ready_step for lane 0.
+  bool should_delay_issuer_task(const Entry& entry);
   static void finish_fragment(Lane& lane);
   /// Whether the substitute may run lane 0, which it then has locked.
   bool lock_abandoned_lane();
@@ -172,6 +175,8 @@ class ScheduleRunner {
   std::uint64_t started_operation_end_ = 0;  ///< Follows the last operation of the last fragment that has started.
   std::deque<PendingTransfer> transfers_;    ///< From the oldest unfinished one on.
   std::uint64_t calls_until_scan_ = 0;
+  std::uint64_t delayed_operation_ = ~std::uint64_t{0};  ///< It may run from `delay_end_time_` on.
+  Duration delay_end_time_{};
   std::deque<ResultBuffer> buffers_;
   std::size_t completed_buffer_count_ = 0;  ///< The futures of the first ones are complete.
   std::vector<const char*> addresses_;

@@ -357,8 +357,9 @@ std::size_t Scheduler::serve_fragments() {
 
 std::size_t Scheduler::run_fragments(std::size_t limit) {
   std::size_t served_count = serve_fragments();
+  const bool may_delay = is_distributed_ && !is_serving_by_workers() && !messenger_.needs_socket_polls();
   const std::size_t task_count = schedules_.run_issuer_tasks(limit, workers_[0].scratch, progress_thread_.get(),
-                                                             [&] { served_count += serve_fragments(); });
+                                                             may_delay, [&] { served_count += serve_fragments(); });
   return served_count + task_count;
 }
 

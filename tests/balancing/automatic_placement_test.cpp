@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/harness.hpp"
+#include "support/socket_free_transport.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -89,23 +90,6 @@ TEST_F(AutomaticPlacement, SpreadsTheBusyTilesOfEachPhase) {
     EXPECT_LE(std::max(count_tiles(node, 0, 9), count_tiles(node, 9, 18)), 5) << node;
   }
 }
-
-/// Needs no polls of sockets, like the transport between the nodes of one machine.
-class SocketFreeTransport final : public Transport {
- public:
-  explicit SocketFreeTransport(std::shared_ptr<Transport> inner) : inner_(std::move(inner)) {}
-  void send(std::uint32_t destination, std::string_view frame) override { inner_->send(destination, frame); }
-  void poll(Duration timeout, const FrameHandler& handler) override { inner_->poll(timeout, handler); }
-  bool poll_shared(const FrameHandler& handler) override {
-    inner_->poll(Duration::zero(), handler);
-    return true;
-  }
-  void wake() override { inner_->wake(); }
-  [[nodiscard]] std::size_t get_queued_bytes() const override { return inner_->get_queued_bytes(); }
-
- private:
-  std::shared_ptr<Transport> inner_;
-};
 
 std::atomic<int> executed_count;
 

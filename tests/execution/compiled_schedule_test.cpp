@@ -10,6 +10,7 @@
 #include "runtime/script.hpp"
 #include "runtime/seeds.hpp"
 #include "support/random_tile_maps.hpp"
+#include "support/socket_free_transport.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -170,6 +171,31 @@ TEST(CompiledSchedule, IssuesOtherFragmentsWhileAPeerIsOutsideTheRuntime) {
   EXPECT_GT(result.nodes[0].report.tasks_compiled, 0U);
 }
 
+void add_previous_tile(Read<Word> previous, ReadWrite<Word> tile) { tile[0] = mix_words(previous[0], tile[0] + 1); }
+
+// The issuing thread delays its task for the launch's transfers, of which one needs the result of that task.
+TEST(CompiledSchedule, RunsALaunchWhosePointsDependOnOneAnother) {
+  ClusterConfig config = create_static_config(2, 2);
+  config.options.is_compilation_forced = true;
+  config.options.mean_fragment_length = 4;
+  config.configure_node = [](NodeContext& context) {
+    context.transport = std::make_shared<SocketFreeTransport>(context.transport);
+  };
+  const Program program = [](Node& node) {
+    constexpr std::size_t tile_count = 4;
+    Runtime& runtime = node.runtime;
+    const auto tiles = runtime.create_partition(tile_count, tile_count);
+    const auto field = runtime.create_field<Word>("chain", tiles);
+    const auto sources = runtime.create_subset_list(std::vector{tiles[3], tiles[0], tiles[1], tiles[2]});
+    for (std::size_t step = 0; step < 100; ++step)
+      runtime.launch_index<add_previous_tile>(tile_count, field[sources], field[tiles]);
+    node.observe_checksum();
+  };
+  const ClusterResult result = run_cluster(config, program);
+  expect_equal_results(run_cluster(create_sequential_config(), program), result);
+  EXPECT_GT(count_compiled(result), 0U);
+}
+
 void shift_slowly(Read<Word> input, Write<Word> output) {
   std::this_thread::sleep_for(std::chrono::microseconds(200));
   output[0] = mix_words(input[0], 1);
@@ -251,7 +277,7 @@ TEST(CompiledSchedule, RandomProgramsEqualSequential) {
 TEST(CompiledSchedule, RandomProgramsEqualSequentialOnSeveralNodes) {
   std::uint64_t compiled_count = 0;
   std::uint64_t migration_count = 0;
-  check_seeds(16, [&](std::uint64_t seed) {
+  check_seeds(20, [&](std::uint64_t seed) {
     ClusterConfig config = create_random_config(seed);
     config.options.node_count = 2 + seed % 3;
     config.options.worker_count = 2 + seed % 2;
@@ -266,6 +292,7 @@ TEST(CompiledSchedule, RandomProgramsEqualSequentialOnSeveralNodes) {
     for (const Layout::Tiling& tiling : script.layout.tilings) tile_counts.push_back(tiling.tile_sizes.size());
     config.configure_node = [&](NodeContext& context) {
       context.options.is_compilation_forced = context.options.node_index != seed % 8;
+      if (seed / 16 % 2 == 1) context.transport = std::make_shared<SocketFreeTransport>(context.transport);
       if (seed % 2 == 0) context.choose_tile_map = create_random_placement(seed, tile_counts, 2);
     };
     const Program program = [&](Node& node) { run_script(script, node); };
