@@ -25,6 +25,8 @@ constexpr double sample_decay = 7.0 / 8;
 constexpr Duration max_unmeasured_interval = 15s;
 /// Young's interval assumes a cost far below the time between failures. Otherwise it may let no checkpoint complete.
 constexpr int min_checkpoints_per_failure = 3;
+/// A short epoch cannot measure the cost, so it takes this many if they would pay at the cost of their CPU time alone.
+constexpr int cheap_checkpoints_per_failure = 6;
 /// Agreeing on a checkpoint and committing it cost this much for each node, even before the set-up has made any field.
 constexpr Duration min_cost_per_node = 200us;
 constexpr Duration min_interval = 950ms;  ///< Unless failures are frequent. Rank 0 reports every 250 ms.
@@ -38,6 +40,11 @@ constexpr Duration estimated_cost_per_byte = 3ns;
 constexpr int first_checkpoint_factor = 4;
 /// A thread that interrupts one worker delays the others too, so further cores do not lower the cost.
 constexpr std::uint32_t max_core_percent = 400;
+
+Duration compute_young_interval(Duration failure_interval, Duration cost) {
+  return Duration(
+      std::llround(std::sqrt(2 * static_cast<double>(failure_interval.count()) * static_cast<double>(cost.count()))));
+}
 
 }  // namespace
 
@@ -85,9 +92,11 @@ Duration CheckpointSchedule::choose_interval(Duration time, Duration cpu_time) c
       std::max(failure_interval_.value_or(node_failure_interval / node_count_), time - start_time_);
   // Young's interval minimizes the sum of the cost and the repeated work. In a long run without failures it would make
   // one failure cost minutes, to save a small share.
-  const Duration young_interval(
-      std::llround(std::sqrt(2 * static_cast<double>(failure_interval.count()) * static_cast<double>(cost.count()))));
-  return std::min({interval, young_interval, failure_interval / min_checkpoints_per_failure});
+  interval = std::min(
+      {interval, compute_young_interval(failure_interval, cost), failure_interval / min_checkpoints_per_failure});
+  if (!failure_interval_) return interval;
+  return std::min(interval, std::max(failure_interval / cheap_checkpoints_per_failure,
+                                     compute_young_interval(failure_interval, cpu_time)));
 }
 
 bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {

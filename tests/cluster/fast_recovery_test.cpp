@@ -104,6 +104,12 @@ TEST(CheckpointSchedule, CompletesCheckpointsBetweenFailuresWhateverTheirCost) {
   EXPECT_TRUE(schedule.take_request(1s, 500ms));
 }
 
+TEST(CheckpointSchedule, TakesSixCheapCheckpointsBetweenFrequentFailures) {
+  CheckpointSchedule schedule(0s, 3s);
+  EXPECT_FALSE(schedule.take_request(450ms, 25ms));
+  EXPECT_TRUE(schedule.take_request(500ms, 25ms));
+}
+
 TEST(CheckpointSchedule, CountsTheProgramsOwnCheckpointFromItsStart) {
   CheckpointSchedule schedule(0s);
   schedule.handle_snapshot_start(900ms);
