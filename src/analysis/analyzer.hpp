@@ -34,7 +34,7 @@ class Analyzer {
   std::shared_ptr<TileOperations> plan_transfers(std::span<const TileTransfer> transfers,
                                                  absl::flat_hash_map<std::uint32_t, std::uint64_t>& message_counts);
   /// From now on, a task that waits for a part of a halo reads the local parts from a HaloBuffer.
-  void enable_halo_buffers() { has_halo_buffers_ = true; }
+  void enable_halo_buffers(bool is_enabled = true) { has_halo_buffers_ = is_enabled; }
 
  private:
   struct Point {

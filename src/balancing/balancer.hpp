@@ -24,6 +24,8 @@ class Balancer {
   /// Whether the next window should measure the traffic between tiles.
   [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
 
+  [[nodiscard]] const LoadModel& get_model() const { return model_; }
+
  private:
   /// Adds `window` to merged_window_, and returns whether that has enough tasks for each tile.
   bool merge_window(const LoadWindow& window);

@@ -43,6 +43,7 @@ class LoadModel {
   void add_window(const LoadWindow& window);
 
   [[nodiscard]] TileId get_tile(std::uint32_t vertex) const { return tiles_[vertex].id; }
+  [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
   /// The home of each vertex.
   [[nodiscard]] std::vector<std::uint32_t> list_homes(const TileMap& tile_map) const;
   /// Call it once for each window, with the homes during that window. The higher `wait_share` is, the less the

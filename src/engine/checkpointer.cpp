@@ -4,6 +4,8 @@
 
 #include "files/server_link.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 
 Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange)
@@ -104,6 +106,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
   const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
+  if (stream_.layout.node_index == 0) experiment::log_line("checkpoint");
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
   engine_.release_snapshots();

@@ -2,6 +2,8 @@
 
 #include "stream/combination.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 
@@ -91,6 +93,17 @@ void Engine::check_latency(Duration now) {
   if (is_high) analyzer_.enable_halo_buffers();
   next_latency_check_time_ = is_high ? Duration::max() : now + latency_check_interval_;
   latency_check_interval_ = std::min<Duration>(latency_check_interval_ * 5 / 4, std::chrono::milliseconds(250));
+}
+
+void Engine::switch_halo_buffers() {
+  static int level = 0;
+  if (level == experiment::levels[experiment::no_halo_buffers]) return;
+  level = 1 - level;
+  analyzer_.enable_halo_buffers(level == 0);
+  replayer_.update_copies();
+  tracer_.invalidate_owners();
+  replayer_.leave_trace();
+  replayer_.discard_all_recordings(tracer_);
 }
 
 void Engine::release_fragment(const Tracer::Occurrence& occurrence) {

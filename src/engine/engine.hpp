@@ -48,6 +48,7 @@ class Engine {
   void remove_keys(const RetiredKeys& keys);
   /// Passes every local tile of the live fields to CheckpointService::reuse_tile, or in dataflow order to save_tile.
   void release_snapshots();
+  void switch_halo_buffers();
   /// Changes the tile map. The result must be passed to release_transfers before the next launch.
   ShareChange apply_moves(std::span<const TileMove> moves);
   void release_transfers(ShareChange change);

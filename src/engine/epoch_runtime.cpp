@@ -85,6 +85,19 @@ void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
   stream_.report.is_stalled = idle_duration >= stream_.context.options.stall_report_interval / 2;
   if (is_interruptible_ && stream_.context.supervisor && stream_.context.supervisor->is_demoted())
     throw EpochInterruption{};
+  if (experiment::update_variants()) {
+    static experiment::MachineTicks previous;
+    static Duration previous_idle_time{};
+    const experiment::MachineTicks ticks = experiment::read_ticks();
+    const std::uint64_t position = std::min(stream_.position, get_executor().get_oldest_position());
+    const Duration idle_time = get_executor().get_idle_time();
+    experiment::log_line("S", position / 256, (stream_.position - position) / 4096, (idle_time - previous_idle_time).count() / 1000000,
+                         ticks.running - previous.running, ticks.idle - previous.idle, ticks.stolen - previous.stolen,
+                         std::exchange(experiment::wait_count, 0));
+    previous = ticks;
+    previous_idle_time = idle_time;
+    if (const int* l = experiment::levels; stream_.layout.node_index == 1) experiment::log_line("L", l[0], l[1], l[2], l[3], l[4], l[5]);
+  }
   checkpointer_.on_tick();
   engine_.on_tick(now, idle_duration);
   if (load_monitor_) load_monitor_->make_progress();

@@ -35,6 +35,7 @@ class EpochRuntime {
   /// An automatic checkpoint may be taken here, or tiles may move. Returns true if the epoch ends here for a handover.
   [[nodiscard]] bool pass_candidate() {
     if (checkpointer_.pass_candidate()) return true;
+    engine_.switch_halo_buffers();
     migrator_.pass_candidate();
     skew_limiter_.pass_candidate();
     return false;

@@ -1,6 +1,10 @@
 #include "engine/load_monitor.hpp"
 
+#include <set>
+
 #include "balancing/float_exception_mask.hpp"
+
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -49,7 +53,9 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
 
 void LoadMonitor::record_wait(std::uint64_t future_position) {
   // A value from before the previous wait lags behind, so waiting for it does not synchronize the nodes.
-  if (future_position < std::exchange(last_wait_position_, stream_.position)) return;
+  const std::uint64_t previous_position = std::exchange(last_wait_position_, stream_.position);
+  ++experiment::wait_count;
+  if (future_position < (experiment::has_samples() ? std::midpoint(previous_position, stream_.position) : previous_position)) return;
   if (phases_.size() == max_stored_phase_count) phases_.pop_front();
   phases_.push_back({stream_.position, static_cast<std::uint32_t>(std::exchange(phase_digest_, 0) >> 32)});
 }
@@ -129,6 +135,18 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
                 take_tile_loads(request, old_sample_count)};
   load.round_trip_seconds =
       convert_to_seconds(engine_.get_messenger().take_mean_round_trip_time(*stream_.context.clock));
+  static experiment::MachineTicks previous_ticks = experiment::read_ticks();
+  const experiment::MachineTicks ticks = experiment::read_ticks();
+  load.stolen_seconds = 0.01F * (ticks.stolen - previous_ticks.stolen);
+  load.running_seconds = 0.01F * (ticks.running - previous_ticks.running);
+  previous_ticks = ticks;
+  static std::int64_t logged_time = 0;
+  if (experiment::get_milliseconds() > logged_time + 400) {
+    logged_time = experiment::get_milliseconds();
+    std::set<TileId> tile_ids;
+    for (const TileLoad& tile : load.tiles) tile_ids.insert(tile.tile);
+    experiment::log_line("W", tile_ids.size(), 1000 * (load.busy_seconds - load.overhead_seconds) / load.elapsed_seconds, 1e5 * load.round_trip_seconds);
+  }
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

@@ -1,5 +1,7 @@
 #include "engine/skew_limiter.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 
@@ -58,7 +60,9 @@ void SkewLimiter::start_round() {
   const bool is_fence = should_bound_execution();
   ++unblocked_round_count_;
   if (intervals_.front() == 0) {
+    const auto start = experiment::get_milliseconds();
     engine_.get_executor().run_until([this] { return intervals_.front() != 0; });
+    experiment::log_line("skew", experiment::get_milliseconds() - start);
     // Fences block every node, which costs nothing to one that still has operations.
     if (!is_fence || engine_.get_executor().is_drained()) unblocked_round_count_ = 0;
     engine_.get_executor().flush_before_return();
@@ -91,7 +95,7 @@ std::uint64_t SkewLimiter::choose_interval(const Completion& round, bool is_ever
   // Rounds that block every node are too short for the latency of a collective, however long they take. The growth
   // follows the completed rounds: growing from the last choice would compound over those that are still open.
   double interval = 2 * position_count / max_open_round_count;
-  const Duration duration = get_round_duration(stream_.layout.node_count, engine_.get_messenger().needs_socket_polls());
+  const Duration duration = (1 + 3 * experiment::levels[experiment::long_skew]) * get_round_duration(stream_.layout.node_count, engine_.get_messenger().needs_socket_polls());
   if (!is_every_node_blocked && now != first_time)
     interval = std::min(interval, position_count * duration / (now - first_time));
   const auto max_task_count = static_cast<double>(get_max_tile_count(stream_) * (duration / min_task_duration));

@@ -1,5 +1,7 @@
 #include "execution/event_loop.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 
@@ -115,7 +117,16 @@ void EventLoop::poll_between_batches() {
 
 void EventLoop::flush_complete_frames() {
   // The rounds do not know that a send may wait for a compiled fragment, which may need the peer's answer to the frame.
-  const bool has_sent = messenger_.get_outbox().flush_if([this](const PendingFrame& frame) {
+  hold_end_time_ = Duration::max();
+  const int level = experiment::levels[experiment::hold];
+  const bool has_sent = messenger_.get_outbox().flush_if([this, level](const PendingFrame& frame) {
+    if (frame.hold_start_time == Duration()) frame.hold_start_time = now_;
+    const Duration end_time = frame.hold_start_time + (level == 1 ? 3ms : 8ms);
+    if (level == 3 && !frame.deadline.is_immediate() && now_ < end_time && scheduler_.has_ready_task(frame.deadline.round)) return false;
+    if (level == 1 || level == 2) {
+      if (now_ >= end_time) return true;
+      if (!frame.deadline.is_immediate() && schedule_.should_hold(frame)) hold_end_time_ = std::min(hold_end_time_, end_time);
+    }
     const bool is_due = frame.deadline.is_immediate() || scheduler_.has_compiled_fragments() ||
                         (frame_interval_ && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
                         !schedule_.should_hold(frame);
@@ -163,6 +174,7 @@ void EventLoop::wait_for_event() {
   flush_complete_frames();
   // Another worker wakes this thread only when it finishes the oldest operation.
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
+  if (hold_end_time_ != Duration::max()) timeout = std::clamp<Duration>(hold_end_time_ - now_, 1us, timeout);
   const Duration idle_start_time = std::max(last_run_time_, last_frame_time_);
   const Duration idle_duration = now_ - idle_start_time;
   waits_.record_wait(idle_start_time, now_);

@@ -198,6 +198,7 @@ class EventLoop final : public ExecutionState {
   SpinPolicy spin_policy_{options_.may_spin};
   WaitHistory waits_;
   Duration next_poll_time_{};
+  Duration hold_end_time_ = Duration::max();
   /// A frame is held only if the previous one to its peer left less than this ago. Set if the node has several workers
   /// and a high latency: the other cores then absorb the cost of more frames, and the peer starts sooner.
   std::optional<Duration> frame_interval_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 
@@ -30,7 +32,7 @@ Collectives::Collectives(NodeLayout layout, Messenger& messenger, ExecutionState
 Deadline Collectives::get_deadline(const Request& request, bool is_last_hop) const {
   const FutureState* result = request.result;
   // Each level of the tree would add its delay to a result for which a task waits.
-  if (result == nullptr || (!result->waiters.empty() && !is_last_hop)) return {};
+  if (result == nullptr || experiment::levels[experiment::prompt_collectives] != 0 || (!result->waiters.empty() && !is_last_hop)) return {};
   const std::optional<Round> round = execution_.find_current_round();
   return round ? Deadline{result->is_used ? result->first_use_position : messenger_.get_outbox().get_mark().position,
                           *round}

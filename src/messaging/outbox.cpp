@@ -29,6 +29,7 @@ Outbox::Channel& Outbox::get_pending_channel(std::uint32_t peer, Deadline deadli
     channel.is_shared = channel.is_shared || transport_.is_shared(peer);
     // A frame in shared memory costs no more than its bytes.
     channel.frame.deadline = channel.is_shared ? Deadline{} : deadline;
+    channel.frame.hold_start_time = {};
     pending_channels_.push_back(&channel);
   } else if (Deadline& earliest = channel.frame.deadline; !earliest.is_immediate()) {
     earliest.position = channel.size > max_held_bytes ? 0 : std::min(earliest.position, deadline.position);

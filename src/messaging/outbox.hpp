@@ -23,6 +23,7 @@ inline constexpr std::size_t min_in_place_bytes = 512;
 struct PendingFrame {
   Deadline deadline;
   std::uint32_t peer = 0;
+  mutable Duration hold_start_time{};
 };
 
 /// Coalesces the messages for each peer into frames, and passes those to the transport.
