@@ -126,8 +126,6 @@ class Agent {
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
     if (const auto* request = std::get_if<MembershipRequest>(&message)) return submit_request(*request);
     if (const auto* refusal = std::get_if<JoinRefusal>(&message); refusal != nullptr && !node_.is_current) {
-      // A deposed coordinator may not know of this node.
-      if (refusal->run_id == node_.state.history.run_id && refusal->epoch <= node_.state.last_epoch) return;
       exit_message_ = refusal->message;
       is_refused_ = is_done_ = true;
       return;
@@ -356,8 +354,8 @@ class Agent {
   void process_member_events(Participation& participation) {
     participation.process_events();
     EpochMember& member = participation.member;
-    if (std::string notes = node_.host.take_file_notes(); !notes.empty())
-      node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)});
+    node_.host.send_file_notes(
+        [&](std::string notes) { node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)}); });
     if (participation.coordinator && participation.coordinator->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);
