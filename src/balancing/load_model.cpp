@@ -104,6 +104,7 @@ void LoadModel::add_window(const LoadWindow& window) {
   elapsed_seconds_ = recent_seconds_ / recent_position_count_;
   store_measurements(window);
   store_traffic(window);
+  steal_history_.add_window(window);
   ++window_count_ == 1 ? initialize_noise() : update_noise();
   if (window_count_ <= initial_window_count) {
     initialize_speeds();
@@ -394,6 +395,9 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
   for (Node& node : nodes_)
     cost_model_.nodes.push_back({estimate_slowness(node, tile_counts[node.totals.node], wait_share),
                                  static_cast<double>(node.totals.worker_count)});
+  const std::vector<double> min_slownesses = steal_history_.list_min_slownesses();
+  for (std::size_t node = 0; node < nodes_.size(); ++node)
+    cost_model_.nodes[node].slowness = std::max(cost_model_.nodes[node].slowness, min_slownesses[node]);
   // The only tile of a partition stays on node 0, where programs run the tasks that need the coordinator's files.
   if (const auto entry = vertices_.find(get_tile_id(0, 1)); entry != vertices_.end())
     cost_model_.pinned_vertex = entry->second;

@@ -7,6 +7,7 @@
 
 #include "balancing/cost_model.hpp"
 #include "balancing/load_report.hpp"
+#include "balancing/steal_history.hpp"
 #include "placement/tile_map.hpp"
 
 namespace reprise {
@@ -126,6 +127,7 @@ class LoadModel {
   absl::flat_hash_map<TileId, std::uint32_t> vertices_;
   std::vector<Tile> tiles_;
   std::vector<Node> nodes_;
+  StealHistory steal_history_;
   std::uint64_t window_count_ = 0;
   double recent_seconds_ = 0;
   double recent_position_count_ = 0;

@@ -100,7 +100,6 @@ void Engine::switch_halo_buffers() {
   if (level == experiment::levels[experiment::no_halo_buffers]) return;
   level = 1 - level;
   analyzer_.enable_halo_buffers(level == 0);
-  replayer_.update_copies();
   tracer_.invalidate_owners();
   replayer_.leave_trace();
   replayer_.discard_all_recordings(tracer_);

@@ -1,5 +1,7 @@
 #include "engine/epoch_runtime.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 

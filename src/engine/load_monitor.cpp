@@ -140,6 +140,7 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
   load.stolen_seconds = 0.01F * (ticks.stolen - previous_ticks.stolen);
   load.running_seconds = 0.01F * (ticks.running - previous_ticks.running);
   previous_ticks = ticks;
+  if (experiment::get_setting("REPRISE_FAKE_STEAL", -1) == stream_.layout.node_index) load.stolen_seconds += load.running_seconds;
   static std::int64_t logged_time = 0;
   if (experiment::get_milliseconds() > logged_time + 400) {
     logged_time = experiment::get_milliseconds();

@@ -2,6 +2,8 @@
 
 #include "balancing/float_exception_mask.hpp"
 
+#include "platform/experiment.hpp"
+
 namespace reprise {
 namespace {
 
@@ -57,7 +59,7 @@ void PlacementController::end_window(Duration now) {
   const Duration elapsed = now - window_start_time_;
   begin_window(now);
   requested_window_ = {window_position_ - begin_position, to_seconds(elapsed)};
-  monitor_.request_window({begin_position, window_position_, (experiment::mode_index >= 0 ? experiment_.needs_traffic() : balancer_->needs_traffic()) ? 1U : 0U});
+  monitor_.request_window({begin_position, window_position_, balancer_->needs_traffic() ? 1U : 0U});
 }
 
 void PlacementController::handle_window(LoadWindow& window, Duration now) {
@@ -70,17 +72,15 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   history_.add_window(to_seconds(now - start_time_), window);
   const TileMap& tile_map = stream_.tile_map;
   const NodeSelector::Fields fields = describe_fields(stream_.registry);
-  experiment_.measure_nodes(window);
-  if (experiment::mode_index >= 0) {
-    if (const auto map = experiment_.add_window(std::move(window), tile_map, fields.bytes, *balancer_)) {
-      if (migrator_.propose_tile_map(*map)) experiment::log_line("proposal");
-    }
-  } else if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
+  static int mode = -1;
+  if (std::exchange(mode, experiment::mode_index) != experiment::mode_index) experiment::log_line("mode", mode);
+  if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
     balancer_.emplace();
     is_selection_migrating_ = migrator_.propose_tile_map(*target);
   } else if (std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
                                                                  selector_.restrict_tile_map(tile_map), fields.bytes);
              !moves.empty()) {
+    experiment::log_line("proposal");
     migrator_.propose_tile_map(selector_.apply_moves(tile_map, std::move(moves)));
   }
   experiment::log_line("plan", (stream_.context.clock->get_time() - now).count() / 1000);
@@ -91,8 +91,7 @@ void PlacementController::record_migration(const MigrationRecord& record) {
   const FloatExceptionMask mask;
   const Duration now = stream_.context.clock->get_time();
   experiment::log_line("migrated", record.tile_count, record.duration.count() / 1000000);
-  if (experiment::mode_index >= 0) experiment_.record_migration(to_seconds(record.duration));
-  else if (!std::exchange(is_selection_migrating_, false)) balancer_->record_migration(to_seconds(record.duration));
+  if (!std::exchange(is_selection_migrating_, false)) balancer_->record_migration(to_seconds(record.duration));
   history_.add_migration({to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
                           to_seconds(record.duration)});
 }

@@ -5,7 +5,6 @@
 #include "balancing/placement_history.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
-#include "engine/placement_experiment.hpp"
 
 namespace reprise {
 
@@ -32,7 +31,6 @@ class PlacementController {
   std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
   bool is_selection_migrating_ = false;              ///< The migration in progress is not the balancer's.
   PlacementHistory history_;
-  PlacementExperiment experiment_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);
   Duration planning_duration_{};  ///< A moving average.

@@ -134,7 +134,7 @@ class EventLoop final : public ExecutionState {
   }
   bool has_too_many_unfinished_tasks(std::uint64_t extra_count) {
     // The tasks of one large tile can run consecutively only if most of a step has been issued.
-    is_waiting_for_any_task_ = !scheduler_.is_ordered_by_tile() &&
+    is_waiting_for_any_task_ = !scheduler_.is_ordered_by_tile() && experiment::levels[experiment::long_lead] == 0 &&
                                unfinished_task_limit_.is_reached(scheduler_, extra_count) &&
                                !is_stalled_by_peer(min_stall_duration);
     return is_waiting_for_any_task_;

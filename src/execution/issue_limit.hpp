@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "platform/clock.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 
@@ -19,7 +20,7 @@ class IssueLimit {
         start_time_(now),
         start_count_(retired_count) {}
 
-  [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 32, std::min(limit_, full_limit_)); }
+  [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 32, std::min(limit_, experiment::levels[experiment::long_lead] != 0 ? limit_ : full_limit_)); }
   [[nodiscard]] std::uint64_t get_min_limit() const { return min_limit_; }
 
   /// Lifts the shorter bound. The tasks of one tile can run consecutively only if most of a step has been issued.

@@ -6,8 +6,6 @@
 #include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
 
-#include "platform/experiment.hpp"
-
 namespace reprise {
 namespace {
 
@@ -178,11 +176,8 @@ void Scheduler::prefer_cached_tile(std::span<ReadyEntry> ready) {
   }
   if (oldest != nullptr && has_other_tile) {
     is_ordered_by_tile_ = true;
-    static const bool is_logged = (experiment::log_line("cached_tile"), true);
-    if (is_logged && experiment::levels[experiment::no_cached_tile] == 0) {
-      oldest->order = ReadyEntry::fold_order;
-      std::push_heap(ready.data(), oldest + 1);
-    }
+    oldest->order = ReadyEntry::fold_order;
+    std::push_heap(ready.data(), oldest + 1);
   }
   const OperationPlan& plan = *ring_[ready.front().slot].plan;
   if (const std::uint64_t tile = detail::encode_placement(plan.placement); plan.is_chained || tile != cached_tile_)

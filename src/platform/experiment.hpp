@@ -67,7 +67,7 @@ inline std::uint64_t mix(std::uint64_t value) {
 }
 
 /// hold: 0 unchanged, 1 at most 3 ms, 2 at most 8 ms, 3 nothing leaves while a task is ready.
-enum Factor { hold, no_cached_tile, prompt_collectives, batch_class, long_skew, no_halo_buffers, factor_count };
+enum Factor { hold, long_lead, prompt_collectives, batch_class, long_skew, no_halo_buffers, factor_count };
 inline int levels[factor_count];
 
 struct Mode {
@@ -102,7 +102,7 @@ inline bool update_variants() {
   last_window = now / 100;
   static const auto mask = static_cast<unsigned>(get_setting("REPRISE_FACTORS", 0));
   for (int factor = 0; factor < factor_count; ++factor) {
-    const std::uint64_t interval = now / (factor == no_halo_buffers || factor == long_skew ? 3200 : 800);
+    const std::uint64_t interval = now / (factor == no_halo_buffers || factor == long_skew || factor == long_lead ? 1600 : 800);
     const int level = (mask >> factor & 1) != 0 ? mix(interval * 16 + factor) % (factor == hold ? 4 : 2) : 0;
     if (factor == batch_class && level != levels[factor]) {
       const int priority = 0;
@@ -121,6 +121,6 @@ inline bool update_variants() {
   return true;
 }
 
-inline bool has_samples() { return mode_index < 0 ? !get_modes().empty() : get_modes()[mode_index].has_samples != 0; }
+inline bool has_samples() { return mode_index < 0 ? false : get_modes()[mode_index].has_samples != 0; }
 
 }  // namespace reprise::experiment
