@@ -145,6 +145,26 @@ bool is_large_plan(const Assignment& current, const Assignment& planned) {
          planned.get_run_seconds() < (1 - large_plan_gain) * current.get_run_seconds();
 }
 
+/// Gives all tiles of each node that must be emptied to the fastest empty one, while there are any. That adds no peer,
+/// whereas diffusion would leave a further node empty each time.
+void hand_over_tiles(Assignment& assignment) {
+  const CostModel& model = assignment.get_model();
+  std::vector<std::uint32_t> sources;
+  std::vector<std::uint32_t> destinations;
+  for (std::uint32_t node = 0; node < model.nodes.size(); ++node) {
+    const std::vector<std::uint32_t>& vertices = assignment.get_vertices(node);
+    const bool is_empty = vertices.empty() || (vertices.size() == 1 && vertices.front() == model.pinned_vertex);
+    const bool is_delayed = model.nodes[node].slowness >= delayed_node_slowness;
+    if (is_delayed != is_empty) (is_delayed ? sources : destinations).push_back(node);
+  }
+  std::ranges::stable_sort(destinations, {}, [&](std::uint32_t node) { return model.nodes[node].slowness; });
+  for (std::size_t index = 0; index < std::min(sources.size(), destinations.size()); ++index) {
+    for (const std::uint32_t vertex : std::vector(assignment.get_vertices(sources[index]))) {
+      if (vertex != model.pinned_vertex) assignment.move_vertex(vertex, destinations[index]);
+    }
+  }
+}
+
 }  // namespace
 
 bool Balancer::merge_window(const LoadWindow& window) {
@@ -254,6 +274,7 @@ double Balancer::get_noise_seconds(double wait_share) const {
 Assignment Balancer::plan_assignment(const Assignment& current, double wait_share, bool is_initial_map) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
+  hand_over_tiles(diffused);
   diffuse_load(diffused, wait_share);
   if (method_ == BalancingMethod::diffusion) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a

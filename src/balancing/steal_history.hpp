@@ -6,6 +6,9 @@
 
 namespace reprise {
 
+/// The slowness of a node that must be emptied.
+inline constexpr double delayed_node_slowness = 12;
+
 /// Remembers how much of each machine's time its hypervisor has withheld. Such a machine delays each message too, so it
 /// holds up its peers however few tiles it has. Unlike task durations, steal time is also known while it has no tiles.
 class StealHistory {
