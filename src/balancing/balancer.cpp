@@ -32,6 +32,9 @@ constexpr int max_set_up_window_count = 8;
 constexpr double large_plan_gain = 0.15;
 constexpr double large_plan_tile_share = 0.04;
 constexpr double utilization_weight = 0.1;
+/// Steal time counts only if the nodes have capacity to spare, and if a node's tiles move in a fraction of a second.
+constexpr double min_steal_wait_share = 0.2;
+constexpr double max_steal_node_bytes = 32e6;
 /// A window keeps the tiles of this many tile counts. Each point count of launches without accesses is a tile count.
 constexpr std::size_t max_tile_count_kinds = 16;
 
@@ -145,6 +148,26 @@ bool is_large_plan(const Assignment& current, const Assignment& planned) {
          planned.get_run_seconds() < (1 - large_plan_gain) * current.get_run_seconds();
 }
 
+/// Gives all tiles of each delayed node to the fastest empty one, while there are any. That adds no peer,
+/// whereas diffusion would leave a further node empty each time.
+void hand_over_tiles(Assignment& assignment) {
+  const CostModel& model = assignment.get_model();
+  std::vector<std::uint32_t> sources;
+  std::vector<std::uint32_t> destinations;
+  for (std::uint32_t node = 0; node < model.nodes.size(); ++node) {
+    const std::vector<std::uint32_t>& vertices = assignment.get_vertices(node);
+    const bool is_empty = vertices.empty() || (vertices.size() == 1 && vertices.front() == model.pinned_vertex);
+    const bool is_delayed = model.nodes[node].is_delayed;
+    if (is_delayed != is_empty) (is_delayed ? sources : destinations).push_back(node);
+  }
+  std::ranges::stable_sort(destinations, {}, [&](std::uint32_t node) { return model.nodes[node].slowness; });
+  for (std::size_t index = 0; index < std::min(sources.size(), destinations.size()); ++index) {
+    for (const std::uint32_t vertex : std::vector(assignment.get_vertices(sources[index]))) {
+      if (vertex != model.pinned_vertex) assignment.move_vertex(vertex, destinations[index]);
+    }
+  }
+}
+
 }  // namespace
 
 bool Balancer::merge_window(const LoadWindow& window) {
@@ -217,13 +240,17 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
     next_partition_window_ = 0;
   }
   model_.add_window(merged);
+  steal_history_.add_window(merged);
   // Waits that uneven phases explain do not count.
   const double utilization = std::max(measure_utilization(merged), phase_utilization_);
   if (window_count_ == 2) utilization_.reset(utilization);
   utilization_.add_sample(utilization, std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
   const double wait_share = get_wait_share(utilization_.get_value());
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
-  const CostModel& cost_model = model_.update_cost_model(homes, wait_share);
+  CostModel cost_model = model_.update_cost_model(homes, wait_share);
+  if (wait_share >= min_steal_wait_share &&
+      field_bytes <= max_steal_node_bytes * static_cast<double>(merged.nodes.size()))
+    steal_history_.penalize_nodes(cost_model.nodes);
 
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
@@ -254,6 +281,7 @@ double Balancer::get_noise_seconds(double wait_share) const {
 Assignment Balancer::plan_assignment(const Assignment& current, double wait_share, bool is_initial_map) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
+  hand_over_tiles(diffused);
   diffuse_load(diffused, wait_share);
   if (method_ == BalancingMethod::diffusion) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a

@@ -4,6 +4,7 @@
 
 #include "balancing/load_model.hpp"
 #include "balancing/migration_trigger.hpp"
+#include "balancing/steal_history.hpp"
 
 namespace reprise {
 
@@ -34,6 +35,7 @@ class Balancer {
 
   BalancingMethod method_;
   LoadModel model_;
+  StealHistory steal_history_;
   LoadWindow merged_window_;
   std::set<std::uint32_t> merged_tile_counts_;
   std::set<std::uint32_t> modelled_tile_counts_;

@@ -29,6 +29,7 @@ struct CostModel {
     double slowness = 1;  ///< The factor by which tasks and messages take longer than on a typical node.
     double worker_count = 1;
     double fixed_seconds = 0;  ///< Issuing, collectives and other costs that stay when tiles move.
+    bool is_delayed = false;   ///< Its hypervisor delays it so much that it must be emptied.
   };
 
   std::vector<PhaseTimes> work;  ///< By vertex.

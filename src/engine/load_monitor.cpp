@@ -129,6 +129,7 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
                 take_tile_loads(request, old_sample_count)};
   load.round_trip_seconds =
       convert_to_seconds(engine_.get_messenger().take_mean_round_trip_time(*stream_.context.clock));
+  if (reported_core_times_ || load.round_trip_seconds > 0) take_core_times(load);
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(
@@ -136,6 +137,16 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
   }
   std::ranges::sort(load.traffic, {}, [](const TileTraffic& entry) { return std::pair(entry.tile, entry.other_tile); });
   return load;
+}
+
+void LoadMonitor::take_core_times(NodeTotals& totals) {
+  const CoreTimes times = stream_.context.clock->read_core_times();
+  const CoreTimes previous = std::exchange(reported_core_times_, times).value_or(times);
+  // The counters are 0 after a failed read, and can fall when a virtual machine moves to another host.
+  if (previous.running == Duration::zero() || times.running < previous.running || times.stolen < previous.stolen)
+    return;
+  totals.running_seconds = convert_to_seconds(times.running - previous.running);
+  totals.stolen_seconds = convert_to_seconds(times.stolen - previous.stolen);
 }
 
 std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::size_t old_sample_count) {

@@ -50,6 +50,7 @@ class LoadMonitor {
   };
 
   NodeLoad measure_load(const Request& request);
+  void take_core_times(NodeTotals& totals);
   std::vector<TileLoad> take_tile_loads(const Request& request, std::size_t old_sample_count);
 
   Stream& stream_;
@@ -63,6 +64,7 @@ class LoadMonitor {
   Duration report_time_;
   Duration reported_idle_time_{};
   Duration reported_loop_time_{};
+  std::optional<CoreTimes> reported_core_times_;
 
   std::optional<Request> request_;  ///< Until this node's load is in `reports_`.
   std::size_t missing_child_count_ = 0;

@@ -11,6 +11,12 @@ inline constexpr Duration no_timeout = std::chrono::hours(24 * 365 * 100);
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+/// Totals over the cores of a machine since its start, with a resolution of 10 ms.
+struct CoreTimes {
+  Duration running{};
+  Duration stolen{};  ///< A core was runnable, but the hypervisor ran something else.
+};
+
 /// Thread-safe.
 class Clock {
  public:
@@ -19,6 +25,8 @@ class Clock {
   virtual Duration get_time() = 0;
   /// As get_time(), but several times cheaper, with a resolution of up to 10 ms.
   virtual Duration get_coarse_time() { return get_time(); }
+  /// Returns zeros if the system does not report them.
+  virtual CoreTimes read_core_times() { return {}; }
   virtual void sleep_for(Duration duration) = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <numeric>
 #include <random>
 #include <set>
@@ -26,9 +27,11 @@ class SyntheticCluster {
   std::function<double(double x, double y)> get_task_seconds = [](double, double) { return 1e-4; };
   std::uint32_t phase_count = 1;
   std::vector<double> slowness;
+  std::map<std::uint32_t, float> steal_ratios;  ///< By node: its steal time over its running time.
   double peer_seconds = 1e-6;
   double latency_seconds = 0;  ///< All nodes wait this long in each step.
   double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
+  double field_bytes = 0;
   bool has_traffic = true;
   std::size_t moved_tile_count = 0;
 
@@ -36,7 +39,7 @@ class SyntheticCluster {
 
   void run_windows(int window_count) {
     for (int index = 0; index < window_count; ++index) {
-      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, 0);
+      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, field_bytes);
       if (moves.empty()) continue;
       tile_map_.apply_moves(moves);
       balancer_.record_migration(step_seconds_);
@@ -103,6 +106,10 @@ class SyntheticCluster {
     ideal_seconds_ = work / capacity / step_count;
     window.elapsed_seconds = step_seconds_ * step_count;
     for (NodeLoad& node : window.nodes) node.elapsed_seconds = static_cast<float>(window.elapsed_seconds);
+    for (const auto& [node, ratio] : steal_ratios) {
+      window.nodes[node].running_seconds = window.nodes[node].elapsed_seconds / 2;
+      window.nodes[node].stolen_seconds = ratio * window.nodes[node].running_seconds;
+    }
     return window;
   }
 
