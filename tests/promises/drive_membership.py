@@ -195,9 +195,11 @@ class Driver:
             domain = self.random.choice(claim["failure_domains"])
             choices += 2 * [("lose_domain", [machine for machine in self.members if machine.domain == domain])]
         if claim["adjacent_machine_count"] > claim["machine_count"]:
-            machines = sorted(self.members, key=lambda machine: machine.get_node_index() or 0)
-            first = self.random.randint(0, len(machines) - claim["adjacent_machine_count"])
-            choices += 2 * [("lose_adjacent_machines", machines[first:first + claim["adjacent_machine_count"]])]
+            # The claim refers to the whole host list, in which removed machines keep their positions.
+            windows = [[machine for machine in self.members
+                        if machine.get_node_index() in range(first, first + claim["adjacent_machine_count"])]
+                       for first in range(len(self.status["nodes"]))]
+            choices += 2 * [("lose_adjacent_machines", max(self.random.sample(windows, len(windows)), key=len))]
         return self.random.choice(choices)
 
     def lose_claimed_machines(self) -> None:
