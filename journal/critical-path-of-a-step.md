@@ -76,7 +76,7 @@ One run of 12,000 steps switched the halo buffers every 100 steps, and independe
 The runs that switch buffers have a further field, so their checksums have no reference.
 
 **None is significant,** and the model's 10% for the buffers is three standard errors above the two measurements together. So their gain is not confirmed. They are still
-in the code (95dba819), because the second measurement came after the last code change. Remove them unless a comparison on several hundred machines, or on machines of 8 cores, shows a gain.
+in the code (95dba819), and [200 machines](tuning-the-step-at-scale.md#messages-and-limits) later gave 1.04 ± 0.03.
 
 **H2 is missed by these changes.** What stands in the way is the machines' stalls: [leaving out the worst](fewer-machines.md) gained nothing either.
 
