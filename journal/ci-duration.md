@@ -106,6 +106,13 @@ We timed every compilation and test of one run. All figures of this section are 
 | `may_spin=false` for the bug cases on separate networks, whose programs spin through sleeps of 20 ms | Up to a third of the cases' CPU time, estimated from the symbols. The bugs were reproduced with the default, and we cannot check 887 cases with their fixes reverted | No |
 | Stopping that spinning in the runtime after waits of 10 ms | Not measured. It would add a wake-up to each hop of a reduction | No |
 
+| CPU seconds | Release build, tests | AddressSanitizer | ThreadSanitizer | clang-tidy | conda-forge | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3,251, 8,179 | 2,405, 1,700 | 1,658, 3,218 | 1,513 | 2,231 | 24,300 |
+| After | 2,371, 7,718 | 1,854, 1,653 | 1,179, 3,213 | 951 | 1,598 | 20,700 |
+
+The later run passed, but got only 20 of the 32 cores, and took 1,030 s. The aim of 20,000 s was missed.
+
 The profile of ThreadSanitizer's tests is flat: no caller has over 6%. Random programs take a fifth, and the file layer's tests a sixth.
 
 ## Wrong guesses

@@ -76,6 +76,9 @@ still sleep for 0.5 s, for the agents' reports, which nothing shows. Their resul
 The remaining sleeps are the time or duration of a fault, show that something does not happen, or outlast a message or a hash that leaves no trace.
 
 The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on 2 cores of a machine with a load of 70 to 180, in 96 to 227 s. Their one stall remains unexplained.
+It did not recur in 111 further runs, three at a time on 3 cores at a load of 50 to 290, in 55 to 125 s. Nothing is left of the failed run, since the driver kept its files in
+the directory that `isolate_test` deletes. After an exception it now prints the process tree, each node's status and each command's last messages.
+One guess, not tested: a driver that falls behind restarts a node after the end of the run, and then waits for a step that never comes.
 
 ## Failures in full runs after these fixes
 
