@@ -147,3 +147,17 @@ of the sequential run. The other one is the time series that was still growing.
 A second run on new machines had the same events within 71 s, and 9,000 steps. It ended on the six machines that had joined, 35 s after the last first machine was destroyed, with status 0 on all of them.
 The checksum, cee1ddaa8a38d06f, and all 946 files on the last coordinator's disk equal those of the sequential run. The joins, the drain and the SIGTERM caused no recovery.
 The lost domain cost 11.4 s, and the two lost machines 5.4 and 7.8 s, of which 1.3 to 1.8 s were detection and most of the rest repeated work.
+
+## The check on one build
+
+At e53e6472, seeds 0 to 9,999 of `membership` all passed: 44,155 changes in 57,587 epochs, with 254,648 acknowledgements and 215 documented actions of the user.
+
+The same build ran `coastal` on 12 machines that were namespaces with their own network and directory. A lost machine's link was removed and its directory deleted.
+Each case ran once, and ended with status 0, the checksum and all files of the sequential run.
+
+| Target | Lost machines | Files |
+| --- | --- | --- |
+| R6 | 4, 5 and 6 at once | 19 |
+| R6 | 11, 0 and 1 at once, with the coordinator | 19 |
+| R6 | One of three failure domains, with 5 machines and the coordinator | 19 |
+| R7 | Nine, one at a time, each after the removal of the one before | 62 |
