@@ -2,6 +2,7 @@
 
 #include "stream/combination.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -106,6 +107,7 @@ void Engine::release_fragment(const Tracer::Occurrence& occurrence) {
 
 void Engine::release_operations(const Tracer::Occurrence& occurrence) {
   const std::uint64_t position = stream_.position - occurrence.fragment->position_count;
+  const std::uint64_t tsc = has_switch(256) ? __rdtsc() - experiment.excluded : 0;
   NodeReport& report = stream_.report;
   const Release release = replayer_.begin_fragment(occurrence, executor_.get_issued_count());
   const Recording& recording = *release.recording;
@@ -131,6 +133,7 @@ void Engine::release_operations(const Tracer::Occurrence& occurrence) {
     if (executor_.release(release, position)) report.tasks_with_stored_rounds += recording.task_count;
   }
   replayer_.end_fragment(occurrence, tracer_);
+  if (tsc && release.worker_schedule) experiment.cycles.push_back(__rdtsc() - experiment.excluded - tsc);
 }
 
 void Engine::start_output_confirmation() {

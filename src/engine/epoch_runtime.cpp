@@ -1,5 +1,6 @@
 #include "engine/epoch_runtime.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -48,6 +49,7 @@ std::string EpochRuntime::run_collective(Collectives::Request request) {
 }
 
 void EpochRuntime::finish_run(CheckpointMetadata metadata) {
+  if (stream_.layout.node_index == 0) experiment.print();
   migrator_.close();
   engine_.close_schedule_coordinator();
   if (load_monitor_) load_monitor_->close();

@@ -1,5 +1,6 @@
 #include "engine/schedule_coordinator.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -30,7 +31,9 @@ bool ScheduleCoordinator::is_enabled(const RuntimeOptions& options) {
 bool ScheduleCoordinator::should_compile(const Recording& recording) {
   // The window of bytes cannot block inside a compiled fragment.
   if (recording.transfer_bytes > window_bytes_ || !executor_.can_add_compiled_fragment()) return false;
-  if (is_forced_) return true;
+  ++experiment.total;
+  if (is_forced_ || has_switch(4)) return true;
+  if (has_switch(1024)) return false;
   const bool has_contention = executor_.has_contention();
   if (!tree_.parent) selection_time_ = get_system_clock().get_time();
   // The operations in flight at a change belong to the previous scheduler, and are not measured.
@@ -38,6 +41,8 @@ bool ScheduleCoordinator::should_compile(const Recording& recording) {
     set_choice(!has_contention && selector_.should_compile(selection_time_, executor_.get_first_pending(),
                                                            recording.task_count, recording.record_count));
   }
+  experiment.contended += has_contention;
+  experiment.compiled += is_compiled_ && !has_contention;
   return is_compiled_ && !has_contention;
 }
 
@@ -48,6 +53,7 @@ void ScheduleCoordinator::on_tick() {
 
 void ScheduleCoordinator::set_choice(bool is_compiled) {
   if (std::exchange(is_compiled_, is_compiled) == is_compiled || is_closed_) return;
+  ++experiment.changes;
   first_chosen_operation_ = executor_.get_issued_count();
   for (const NodeTree::Child child : tree_.children)
     messenger_.send_control(child.node, Control::schedule_choice, view_bytes(static_cast<std::uint8_t>(is_compiled)));

@@ -1,5 +1,7 @@
 #include "execution/event_loop.hpp"
 
+#include "execution/spin_lock.hpp"
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -137,6 +139,7 @@ void EventLoop::spin_for_event() {
     const bool has_frames = is_distributed && poll_without_blocking(idle_full_poll_interval);
     if (is_distributed && messenger_.needs_socket_polls()) return count_idle_time();
     if (has_frames) return;
+    if (has_switch(128)) pause_processor();
     if ((count == 0 || options_.worker_count > 1) && (scheduler_.has_event() || runner_.has_posted_results())) return;
   }
 }

@@ -9,6 +9,7 @@
 #include "execution/unfinished_task_limit.hpp"
 #include "messaging/execution_state.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 
 /// What the issuing thread does whenever issuing must block: it runs operations, moves messages and retires operations.
@@ -23,6 +24,7 @@ class EventLoop final : public ExecutionState {
   template <class Predicate>
   void run_until(const Predicate& is_done) {
     if (is_done()) return;
+    const ExcludedScope excluded;
     const FloatEnvironmentScope scope;
     begin_loop();
     while (!is_done()) {

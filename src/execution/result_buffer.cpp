@@ -2,6 +2,7 @@
 
 #include "stream/combination.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 
 std::string BufferedReduction::fold_results(std::vector<const char*>& addresses) const {
@@ -50,7 +51,7 @@ void ResultBuffer::complete_futures(std::vector<const char*>& addresses) {
     }
   }
   if (!result_) return;
-  (*result_)->value = reduction_.fold_results(addresses);
+  if (!has_switch(16) || (*result_)->handle_count != 0 || !(*result_)->waiters.empty()) (*result_)->value = reduction_.fold_results(addresses);
   (*result_)->set_ready();
 }
 

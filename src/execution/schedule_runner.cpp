@@ -6,6 +6,7 @@
 #include "execution/scheduler.hpp"
 #include "execution/spin_lock.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -202,6 +203,10 @@ bool ScheduleRunner::resolve_record(Lane& lane, const LaunchInput& launch) {
       future = fold_reduction(lane, launch.reductions[ordinal]);
       if (future == nullptr) return false;
     } else if (!std::atomic_ref(get_state(future).is_ready).load(std::memory_order_acquire)) {
+      if (has_switch(64)) {
+        __builtin_prefetch(&get_state(future).value);
+        __builtin_prefetch(reinterpret_cast<const char*>(&get_state(future).value) + 24);
+      }
       return false;
     }
   }
@@ -294,6 +299,7 @@ std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& s
   const auto count_poll = [this] {
     issuer_poll_count_.store(issuer_poll_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   };
+  if (has_switch(32)) return 0;
   count_poll();
   if (is_issuer_lane_locked_.exchange(true, std::memory_order_acquire)) return 0;
   std::size_t count = 0;
@@ -316,6 +322,7 @@ void ScheduleRunner::check_issuer(std::size_t worker_index) {
 }
 
 bool ScheduleRunner::lock_abandoned_lane() {
+  is_issuer_absent_ = has_switch(32) || is_issuer_absent_;
   is_issuer_absent_ = is_issuer_absent_ && issuer_poll_count_.load(std::memory_order_relaxed) == checked_poll_count_;
   return is_issuer_absent_ && find_entry(lanes_[0]) != nullptr &&
          !is_issuer_lane_locked_.load(std::memory_order_relaxed) &&
@@ -333,7 +340,7 @@ bool ScheduleRunner::has_ready_task(std::size_t worker_index) {
 bool ScheduleRunner::run_tasks(std::size_t worker_index, WorkerScratch& scratch, const std::atomic<bool>& is_stopping) {
   bool has_run = false;
   for (int poll_count = 0; poll_count >= 0 && !is_stopping.load(std::memory_order_relaxed); --poll_count) {
-    if (run_step(worker_index, scratch)) {
+    if (run_step(worker_index, scratch) | (has_switch(32) && is_substitute(worker_index) && run_step(0, scratch))) {
       has_run = true;
       poll_count = max_busy_poll_count;
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -66,7 +67,8 @@ bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_
       dynamic_cost_ < std::max(max_compiled_task_duration / worker_count_, max_dynamic_overhead) * cost_operation_count;
   // Single launches cost the issuing thread as much either way, and one fragment of them keeps few workers busy.
   if (tasks_per_launch < 2 || !has_short_tasks) return false;
-  saved_time_ = initial_saved_time;
+  saved_time_ = has_switch(2) ? std::max(initial_saved_time, now - start_time_) : initial_saved_time;
+  is_narrow_ = tasks_per_launch <= worker_count_;
   probe_backoff_ = std::clamp(2 * probe_backoff_, min_probe_backoff, max_selection_backoff);
   switch_time_ = now + probe_backoff_;
   return true;
@@ -74,8 +76,8 @@ bool ScheduleSelector::should_start_trial(Duration now, Duration::rep operation_
 
 bool ScheduleSelector::should_stay_compiled(Duration now, Duration::rep operation_count) {
   // At equal rates the dynamic scheduler wins, since it adapts to the next change of the load.
-  const Duration allowed_duration = dynamic_cost_ * operation_count / cost_operation_count * 15 / 16;
-  saved_time_ = std::min(max_saved_time, saved_time_ + allowed_duration - (now - start_time_));
+  const Duration allowed_duration = dynamic_cost_ * operation_count / cost_operation_count * (has_switch(512) && is_narrow_ ? 18 : 15) / 16;
+  saved_time_ = std::min(has_switch(2) ? std::max(max_saved_time, 4 * allowed_duration) : max_saved_time, saved_time_ + allowed_duration - (now - start_time_));
   if (saved_time_ >= Duration::zero()) {
     if (now < switch_time_) return true;
     trial_backoff_ = min_backoff;

@@ -24,7 +24,7 @@ class ScheduleSelector {
   bool should_stay_compiled(Duration now, Duration::rep operation_count);
 
   std::uint32_t worker_count_;
-  bool is_compiled_ = false;
+  bool is_compiled_ = false, is_narrow_ = false;
   /// The time for 1,024 operations in the fastest of the last `dynamic_interval_count_` intervals.
   Duration dynamic_cost_{};
   std::uint32_t dynamic_interval_count_ = 0;

@@ -6,6 +6,7 @@
 #include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -334,6 +335,7 @@ void Scheduler::add_fragment(const WorkerSchedule& schedule, LaunchArena& arena,
   if (!is_running_fragments()) return;
   cpu_spreader_.record_cpu(0);
   const FloatEnvironmentScope scope;
+  const ExcludedScope excluded;
   run_fragments(max_tasks_between_fragments);
 }
 

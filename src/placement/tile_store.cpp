@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <vector>
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -33,6 +34,10 @@ void TileStore::add_tiles(IndexRange tiles) {
   auto* memory = static_cast<std::byte*>(std::aligned_alloc(cache_line_bytes, size));
   if (memory == nullptr)
     throw Error(fmt::format("a node cannot allocate {} bytes for field \"{}\"", size, field_->name));
+  if (has_switch(8) && size >= (2 << 20)) {
+    const auto begin = (reinterpret_cast<std::uintptr_t>(memory) + 4095) & ~4095UL;
+    madvise(reinterpret_cast<void*>(begin), size - 4096, MADV_HUGEPAGE);
+  }
   const auto free_memory = [size](std::byte* address) {
     if (size >= min_released_bytes) release_pages(address, size);
     std::free(address);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "platform/experiment.hpp"
 namespace reprise {
 namespace {
 
@@ -87,7 +88,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   if (recording == nullptr) recording = analyze_fragment(*occurrence.fragment);
   ValidityBits& bits = local_data_.get_validity_bits();
   // Only among compiled fragments is this the last work for each tile.
-  if (compiled_recording_ != nullptr && release.is_replayed && !recording->coherence.has_current_masks(bits))
+  if (!has_switch(1) && compiled_recording_ != nullptr && release.is_replayed && !recording->coherence.has_current_masks(bits))
     recording->coherence.compile_masks(bits);
   recording->coherence.apply_exit(bits);
   release.recording = recording_ = recording;
