@@ -57,6 +57,19 @@ void add_list_launches(WorkerSchedule& schedule, std::span<const OperationPlan> 
   }
 }
 
+void set_launch_ends(WorkerSchedule::Lane& lane, std::span<const OperationPlan> plans) {
+  std::uint32_t end = 0;
+  for (WorkerSchedule::Step& step : lane.steps) {
+    if (step.offset < end) continue;
+    for (std::uint32_t offset = step.offset; offset < plans.size(); ++offset) {
+      if (plans[offset].is_transfer()) continue;
+      if (plans[offset].record_index != step.plan->record_index) break;
+      end = offset + 1;
+    }
+    step.launch_end = end;
+  }
+}
+
 std::uint32_t get_lane_index(const OperationPlan& plan) {
   return plan.is_transfer() ? WorkerSchedule::no_worker : plan.worker;
 }
@@ -139,6 +152,7 @@ std::shared_ptr<WorkerSchedule> ScheduleCompiler::compile_schedule(const Recordi
     lane.steps.push_back({&plan, offset, static_cast<std::uint32_t>(lane.waits.size())});
   }
   add_list_launches(*schedule, plans);
+  set_launch_ends(schedule->lanes[0], plans);
   return schedule;
 }
 

@@ -44,6 +44,7 @@ struct WorkerSchedule {
     std::uint32_t wait_end;                  ///< Its waits follow those of the previous step.
     std::uint32_t value_offset = no_offset;  ///< Set if its launch has a ResultLayout.
     std::uint32_t stamp_offset = no_offset;  ///< Set for the worker's last point of such a launch.
+    std::uint32_t launch_end = 0;  ///< For the first point of a launch in lane 0: follows the launch's last task.
   };
   struct Lane {
     std::vector<Step> steps;

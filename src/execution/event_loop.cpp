@@ -212,7 +212,7 @@ void EventLoop::handle_tick(Duration idle_duration) {
     scheduler_.set_stealing_by_round(frame_interval_.has_value());
   }
   // To move the state of the messages to another core and back takes longer than a short task.
-  scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin &&
+  scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin && !has_switch(8192) &&
                                     has_long_tasks());
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());

@@ -293,6 +293,18 @@ bool ScheduleRunner::run_step(std::size_t lane_index, WorkerScratch& scratch) {
   return entry != nullptr;
 }
 
+bool ScheduleRunner::should_delay_issuer_task(const Entry& entry) {
+  if (!has_switch(2048 | 4096)) return false;
+  const WorkerSchedule::Step& step = entry.schedule->lanes[0].steps[lanes_[0].step_index];
+  if (step.launch_end == 0) return false;
+  remove_finished_transfers();
+  const std::uint64_t launch_end = entry.first_operation + step.launch_end;
+  if (transfers_.empty() || transfers_.front().operation >= launch_end) return false;
+  const Duration now = get_system_clock().get_time();
+  if (std::exchange(delayed_launch_end_, launch_end) != launch_end) delay_end_time_ = now + std::chrono::microseconds(has_switch(2048) ? 20 : 5);
+  return now < delay_end_time_;
+}
+
 // After an exception the lane stays locked, so the task that has failed does not run again.
 std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& scratch, ProgressThread* progress_thread,
                                              absl::FunctionRef<void()> after_task) {
@@ -304,6 +316,7 @@ std::size_t ScheduleRunner::run_issuer_tasks(std::size_t limit, WorkerScratch& s
   if (is_issuer_lane_locked_.exchange(true, std::memory_order_acquire)) return 0;
   std::size_t count = 0;
   for (const Entry* entry = nullptr; count < limit && (entry = find_ready_step(0)) != nullptr; ++count) {
+    if (should_delay_issuer_task(*entry)) break;
     {
       const ProgressThread::Lease lease(progress_thread);
       run_ready_step(0, *entry, scratch);

@@ -155,6 +155,7 @@ class ScheduleRunner {
   void run_ready_step(std::size_t lane_index, const Entry& entry, WorkerScratch& scratch);
   /// Returns false if no step is ready.
   bool run_step(std::size_t lane_index, WorkerScratch& scratch);
+  bool should_delay_issuer_task(const Entry& entry);
   static void finish_fragment(Lane& lane);
   /// Whether the substitute may run lane 0, which it then has locked.
   bool lock_abandoned_lane();
@@ -172,6 +173,8 @@ class ScheduleRunner {
   std::uint64_t started_operation_end_ = 0;  ///< Follows the last operation of the last fragment that has started.
   std::deque<PendingTransfer> transfers_;    ///< From the oldest unfinished one on.
   std::uint64_t calls_until_scan_ = 0;
+  std::uint64_t delayed_launch_end_ = 0;
+  Duration delay_end_time_{};
   std::deque<ResultBuffer> buffers_;
   std::size_t completed_buffer_count_ = 0;  ///< The futures of the first ones are complete.
   std::vector<const char*> addresses_;
