@@ -31,7 +31,7 @@ def profile(case,nodes,bits=0,n=14,main=False):
     c=collections.Counter()
     for l in o.splitlines():
         m=re.match(r'\s*(\S+)\s+(\d+)/(\d+)\s+\S+ (.*)',l)
-        if m and m[1].startswith(case.split()[0]) and (not main or m[2]==m[3]): c[re.sub(r'<.*|\[abi.*','',m[4]).split('::')[-1].split('_MOD_')[-1][:22]]+=1
+        if m and m[1].startswith(case.split()[0]) and (not main or m[2]==m[3]): c[re.sub(r'<.*|\[abi.*','',m[4]).split('::')[-1].split('_MOD_')[-1][:17]]+=1
     t=sum(c.values())+1
     print('P',case,nodes,bits,f"{r['seconds']:.2f}:",' '.join(f'{k} {100*v/t:.0f}' for k,v in c.most_common(n)),flush=True)
 exec(open(sys.argv[1]).read())
