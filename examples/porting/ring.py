@@ -3,7 +3,8 @@ import numpy as np
 import reprise
 from reprise import Read, Write
 def relax(tile: Read, ghost: Read, output: Write, scale: float, count: int) -> float:
-    x = np.sin(np.full(count // 2 + 1, tile[0] + 1))[-1] + 1
+    for _ in range(count // 20001 + 1):
+        x = np.sin(np.full(min(count, 20000), tile[0] + 1))[-1] + 1
     output[:] = 0.5 * (tile + np.concatenate([ghost, tile[:-1]])) + x / (1 + scale)
     return output[0]
 runtime = reprise.Runtime()
