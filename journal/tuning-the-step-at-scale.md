@@ -45,8 +45,8 @@ On the first set, the machines ran for 37 to 40% of the time, and lost 5 to 6% t
 - **One machine is nearly always saturated.** Under the present balancer, the least idle one of each 0.4 s was busy for 85 to 93%, and the median one for 36 to 55%. It had the usual 5 tiles. Its steal
   time was 46 to 52% below 45 steps/s, and 29 to 31% above 75. No machine was the least idle for more than 4% of a run.
 - **The balancer already avoids lasting steal time.** The tenth of the machines with the most had 1.2 to 1.9 tiles, and the tenth with the least about 8. Twenty were empty.
-- **A migration costs little.** The rate fell by under 10% for 0.4 s, about once a second. Planning took 0.5 to 1.2% of node 0's time, which was the least idle machine for at most 3% of the time.
-- **A checkpoint costs about 0.15 s,** and a snapshot 0.15 to 0.3 s, from the mean rate around them.
+- **A migration costs little.** The rate fell by under 10% for 0.4 s, about once a second. Planning took 0.5 to 0.9% of node 0's time, which was the least idle machine for at most 3% of the time.
+- **A checkpoint costs about 0.2 s,** and a snapshot 0.2 to 0.4 s, from the mean rate around them.
 - **Nodes with many dry tiles hardly matter.** Seven had 15 to 45 tiles. Under the present balancer, one of them was the least idle in at most 7% of the time. During snapshots that was up to a third.
 
 ## Fewer, better machines
