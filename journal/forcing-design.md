@@ -43,5 +43,6 @@ has other cuts than that of `n` cells.
 
 ## The wind of `coastal`
 
-The solver's kernels are frozen, so the gridded stress is a task of its own after the solver, where it needs no further halo exchange.
+The gridded stress follows the other terms of a step, where it needs no further halo exchange. It was first a task of its own, and the
+explicit scheme [now applies it in its last substep](history-and-forcing-speed.md#the-stress-inside-the-solvers-task).
 Each tile has the four corners of the wind's rectangles that it touches, which `load_forcing` fills through `indices` without a message.
