@@ -150,3 +150,33 @@ So the cost and the loss of R4 are missed in every setup, by least on local node
 | A longer one | The loss is already above its target |
 | An earlier first checkpoint | Not tried. It would advance the first acknowledgement by as much, but every run of 6 to 15 s with a large state would pay for it |
 | A spool with `O_DIRECT` or recycled pages, against the stall | Not built. It is the largest part of the local cost, but the stall is these VMs' time for new pages, and a slow disk would then stop the worker |
+
+## Frequent failures on idle cores
+
+R3 as defined: `coastal --refine 3 --steps 5000` on 12 nodes and 2 spares, with a kill every 3 s. Two runs at a time shared the disk of a quiet machine with 32 virtual CPUs, on 16 each.
+There were three rounds, and all checksums and output files agreed. An experimental build of c0630d2f logged rank 0's steps and had the two variants.
+
+| | Wall time, s | Rate over the undisturbed one |
+| --- | --- | --- |
+| No kills: 0.5.0; new | 27.4, 28.0, 24.2; 27.2, 28.2, 23.6 | |
+| 0.5.0 | 62.8, 65.0, 62.7 | 0.44, 0.43, 0.39 |
+| At most a third of the time between failures | 48.0, 44.8, 43.5 | 0.57, 0.63, 0.54 |
+| And no balancing in the first 3 s after a recovery (not kept) | 50.5, 50.2, 49.4 | 0.54, 0.56, 0.48 |
+| **A sixth** | 39.5, 39.5, 39.8 | 0.69, 0.71, 0.59 |
+
+| Seconds lost for each kill | A third | A sixth |
+| --- | ---: | ---: |
+| Repeated steps | 0.99 | 0.77 |
+| From the last logged step to the first of the new epoch, of which the restart is 0.10 | 0.22 | 0.21 |
+| Slower steps in the first half second | 0.07 | 0.08 |
+| Checkpoints, at 40 to 50 ms each | 0.09 | 0.15 |
+
+The guess that each new balancer's migrations waste time was wrong: without them the map never improved, and a step took 5.9 ms instead of 5.3.
+
+A checkpoint cost under half of the estimate, which starts at 5 times the CPU time in every epoch. With a sixth, 30% of the executed steps were repeated ones instead of 35%.
+**That explains only about half of the 12% gain.** All steps of those runs were also 6% faster, for no known reason.
+
+e53e6472 takes the sixth only after two failures, and not below Young's interval for the CPU time alone, so that an expensive checkpoint keeps the third. That form ran on a machine of 8 cores, which leaves none idle.
+In the one pair that finished, it took 26 checkpoints instead of 14, and 23.7 s instead of 22.9.
+
+**R3 is missed.** The repeated work includes the first two kills, before any failure rate is known. A target of 0.8 allows 0.6 s for each kill, and everything but the repeated work already takes 0.4.
