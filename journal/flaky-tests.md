@@ -72,7 +72,7 @@ start root's Python, which the build had found; they now use the module's. Of fi
 
 `ANodeThatStartsWithAFullDiskWaitsForSpace` now waits for the node's message instead of 1 s. The other sleeps of the C++ tests are injected delays, or show that something does not happen.
 Thirteen bug cases now wait for a condition: the exit of other programs or agents, a checkpoint in every node's status, a full pipe, a file or a job's state. The five that wait for exits then
-still sleep for 0.5 s, for the agents' reports, which nothing shows. Their results show that the coordinator had its outcome, or that the others repeated the run, but their bugs are not in a release with which to check them.
+then sleep as long as before, for the agents' reports, which nothing shows. Their results show that the coordinator had its outcome, or that the others repeated the run, but their bugs are not in a release with which to check them.
 The remaining sleeps are the time or duration of a fault, show that something does not happen, or outlast a message or a hash that leaves no trace.
 
 The three `Promises.HoldWithMigration*` passed 15 of 15 runs, three at a time on 2 cores of a machine with a load of 70 to 180, in 96 to 227 s. Their one stall remains unexplained.

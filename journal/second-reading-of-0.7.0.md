@@ -72,3 +72,12 @@ launch is gone. So the gain with a gridded wind comes from the example, and not 
 
 No change tests for a program, a task's name or a benchmark's size. The delay of 60916343 applies to any launch in which the issuing thread has one task, and the sixth in
 e53e6472 to any run with a measured time between failures. That sixth was tuned on the workload of R3.
+
+## What followed
+
+| Finding | Outcome |
+| --- | --- |
+| Five cases had their fault earlier | They wait for the exits, and then for their former time |
+| The mutation patch of the admission | It applies again |
+| The total timeout of the Slurm requeue | It stays at 33 s for the requeue and 45 s after it. The former 45 s for both left 15 s for a job that competes with the other tests for cores, so the case was a timed test |
+| The refusal that can reach a restarted agent | Open. That agent exits with the message, and the run continues |

@@ -12,8 +12,6 @@ from typing import Any, Self, TypeVar
 from .trees import read_text
 
 Value = TypeVar("Value")
-# No file or command shows that the report of an exit has reached the coordinator.
-EXIT_REPORT_SECONDS = 0.5
 
 
 class ScenarioError(Exception):
@@ -70,10 +68,13 @@ def find_processes(program: object) -> list[int]:
     return [pid for pid in pids if get_arguments(pid)[:1] == [str(program)]]
 
 
-def wait_for_other_exits(program: object) -> None:
-    """Waits until one process of `program` is left, and the agents of the others have reported their exits."""
+def wait_for_other_exits(program: object, report_seconds: float = 3) -> None:
+    """Waits until one process of `program` is left, and then `report_seconds` for the reports of the other exits.
+
+    No file or command shows that such a report has reached the coordinator.
+    """
     wait_until(lambda: len(find_processes(program)) == 1, f"the exit of all processes of {program} but one")
-    time.sleep(EXIT_REPORT_SECONDS)
+    time.sleep(report_seconds)
 
 
 def send_signal(pids: Iterable[int], signal_number: int) -> None:

@@ -40,7 +40,7 @@ def check_level(scenario: Scenario) -> Verdict:
 
     agents = [start_node(node) for node in range(NODE_COUNT)]
     wait_until(lambda: read_level() == FINAL_LEVEL, "the last step")
-    wait_for_other_exits(program)
+    wait_for_other_exits(program, 1.5)
     owner = int(next(working_directory.glob(".reprise-files-*")).resolve().parent.parent.name.removeprefix("run-"))
     minority = sorted({0, owner})
     majority = [node for node in range(NODE_COUNT) if node not in minority]
