@@ -27,7 +27,7 @@ on four nodes they had 6%.
 | Who chooses | Node 0 measures, and sends each change down the control tree | A selector on each node: the slowest node sets all rates, so a trial alone shows no gain |
 | Long launches | Tried up to 10 ms if there is at most one task for each worker | All launches: a failed trial lasts as long as issuing is ahead, and `coastal` needs stealing and rounds |
 | Messages during the issuing thread's tasks | An idle worker takes the `ProgressThread`'s lease | Lane 0 waits for the launch's transfers, as MPI does: points may depend on one another, so that can deadlock. A dedicated thread costs a core |
-| Preconditions and exits (C4) | The `ExitLog` skips both in a cycle that has run twice | An automaton over the order of last uses. It needs an allocation for each state |
+| Preconditions and exits (C4) | [Masks over one bit for each copy](#restoring-i3) | The `ExitLog`, which skipped both in a cycle, against I3. An automaton over the order of last uses, which skips them too |
 
 The schedules' memory now counts against the trace cache. No queue could be deleted, since every fresh analysis, wavefront and uneven load needs the
 dynamic scheduler.
@@ -47,7 +47,7 @@ for `poisson 1024` far more, because MPI took 612 to 1,380 µs.
 | Idle workers move messages | `poisson 1024`, 4 nodes, not compiled | 1.88 (1.27-2.85) | 1.72 (1.19-2.68); better in each pair | Yes |
 | | `poisson 256`, 4 nodes | 1.45 (1.24-1.49) | 1.35 (1.22-1.39) | |
 | | `coastal --refine 4 --tiles 328`, 4 nodes, steps/s over 120 steps | 74.4 (72.0-93.5) | 72.3 (65.4-83.0) | See below |
-| `ExitLog` | Cycles to release a fragment of `poisson 181`, 16 tiles | 2,390 (2,290-2,430) | 1,390 (1,260-1,450) | Yes |
+| `ExitLog` | Cycles to release a fragment of `poisson 181`, 16 tiles | 2,390 (2,290-2,430) | 1,390 (1,260-1,450) | No: it broke I3 |
 | | The same with 128 tiles | 9,040 (7,230-9,120) | 1,240 (1,190-1,590) | |
 | A thread that shares its CPU moves into its node's part of the mask | `poisson 64`, 16 and 4 nodes | 1.55, 2.04 | 1.52, 2.05 | Yes, for the next row |
 | | `poisson 40` on 6 cores of a busy machine, 6 and 2 nodes: median µs of 7 runs | 17.1, 18.7 | 8.8, 10.8 | |
@@ -73,9 +73,9 @@ compiling.** They now do it from 10 µs on. A second series, on 4 nodes and with
 So compiling gains nothing for `advection 128` on 4 nodes. Over 250 steps, `coastal` ran at 76.2 steps/s (74.9-84.1) with the idle workers' service, and at 79.2
 (77.4-83.9) without it. Its effect on separate machines was not measured by itself.
 
-## Results
+## First results
 
-The manual has the ranges. Figures are from the second series where that has them. Of the others, those of `poisson 64` on 16 cores are the runs without
+Figures are from the second series where that has them. Of the others, those of `poisson 64` on 16 cores are the runs without
 the removed change that affects them.
 
 | | 16 nodes | 4 nodes | One node | Target | |
@@ -85,7 +85,7 @@ the removed change that affects them.
 | C2, 1024 | 0.87 | 1.76 | 1.52 | 1.0 | Met on 16 nodes, within a wide range |
 | C3, 128 | 1.23 | 1.74 | 1.11 | 1.1 | Missed |
 | C3, 4096 | 0.99 | 1.00 | 1.04 | 1.0 | Met on 16 and 4 nodes, within the noise |
-| C4 | | | 0.9; 3.8 without the `ExitLog` | 1.5 | Met |
+| C4 | | | 0.9; 3.8 without the `ExitLog` | 1.5 | Met, but without I3 |
 | C5, small: rate over 120 steps of `benchmarks/ocean` with `declarations=0` | 0.56 (0.52-0.73) | 0.65 (0.51-0.94) | 0.85 (0.83-1.26) | 1.6 | Missed |
 | C5, large: 3 steps with `declarations=1 tile_y=16` | | | 1.53 (1.52-1.72) | 2.0 | Missed |
 
@@ -98,17 +98,90 @@ Callgrind counts about 2% more instructions for it.
   instructions an iteration outside polling, and no function of the runtime has a tenth of them.
 - **Threads that share a CPU were thought to explain the slow runs of 4 nodes.** They do on a busy machine, but not on a quiet one.
 
-## What remains
+## Restoring I3
 
-- **Short tasks on several nodes.** A halo passes from a worker to the issuing thread, to the peer's, and to a worker. Counted from the code, an iteration of
-  `poisson 64` has about 23 dependent transfers of cache lines, against 6 on one node. The issuing thread also has a full lane. On the busy machine it spent a
-  quarter of its samples polling in `unblock_transfers`, and an eighth in the kernel of `advection 78`. The next step is a ring between
-  each pair of workers that exchange data, or no lane for that thread on a large node.
-- **The selector loses the gain of `poisson 1024` on 4 nodes:** 1.76 against 1.20. On 2 nodes of 3 workers it stays compiled, but the first compiled
-  interval is a third slower than the later ones, probably because the other nodes change later. The 5 ms that a trial may lose do not grow with the interval,
-  which is 25 ms here. The other suspect is `has_contention()`, which forcing bypassed.
-- **`poisson 1024` on one node** varies from 1.0 to 1.7 even if it is always compiled. Tasks that are stolen before that may be the first to touch their pages. That was not tested.
-- **A blocking all-reduce on 16 nodes of 2 workers** took 5.9 to 8.7 µs, against 5.4 to 7.0 for 0.5.0, while the service still began at 1.5 µs. It was not measured again.
-- **The small `ocean`** is below the manual's 0.92 on 16 nodes, which came from 2,800 steps with all declarations. It needs a long run beside the release, and a
-  profile. Its 9 MB for each core leave little memory traffic for a better order to save.
-- **The issuing thread folds each reduction again** when it retires a fragment in a run of one node. That is not part of the release.
+I3 requires a check of the precondition before each release, and the `ExitLog` (139d2de2) inferred its result. a8d657f6 removes it, with the check that
+only sanitizer builds made.
+
+We had guessed that one node has no preconditions, so that only the histories would need deferring. That was wrong: filled ghost cells are copies too, three
+for each tile of `poisson`. And a compiled fragment never touched the histories.
+
+Validity is now one bit for each copy, in an array of the node, and is stored nowhere else. Every replay compares the precondition with those bits. Among compiled
+fragments, the check and the exit are masks, each for 64 copies. So the cost still grows with the tiles, but 128 tiles of `poisson` need about 7 words. An exit's mask must cover every
+copy that its writes may invalidate. A tile's list therefore keeps the copies that masks switch off, and any change of a list makes all masks obsolete. Other
+fragments use the loops of 0.5.0, whose lists hold only valid copies, so that no stream with many subsets compiles masks again and again.
+
+| Three alternating runs | Loops | Masks |
+| --- | --- | --- |
+| Cycles to release a fragment of `poisson 181`, 16 tiles | 2,050 (1,920-3,000) | 1,290 (1,160-1,330) |
+| The same with 128 tiles | 9,980 (8,390-10,770) | 1,980 (1,210-2,040) |
+| `advection 128` on one node, s | 1.34 (1.13-1.39) | 1.03 (0.98-1.05) |
+| `poisson 64` on one node, s | 1.30 (1.13-1.48) | 1.22 (1.17-1.26) |
+
+## Profiles
+
+Percent of the samples of `perf` on 16 cores, before the changes below. For 4 nodes and one, the first three rows count only the issuing threads. Sampling slowed
+the short cases by 20 to 80%.
+
+| | 16 nodes | 4 nodes | One node |
+| --- | --- | --- | --- |
+| `poisson 64` | Kernels 3, polling the rings and the clock 62, yields 6 | Kernels 4, polling the lanes 20, the rings and the clock 23 | Kernels 10, waiting for results and folding them 19, other lanes 13, the clock 7 |
+| `poisson 256` | Kernels 27, polling 46, yields 3 | Kernels 29, polling the lanes 20, the rings and the clock 12 | Kernels 31, results 17, other lanes 11, the clock 10 |
+| `advection 128` | Kernel 15, copies 7, polling 42, yields 8 | Kernel 13, copies 11, polling the lanes and transfers 18, the rings and the clock 13 | Kernel 7, copies 8, polling the counters 24, the clock 10, release 4 |
+| `poisson 1024` | Kernels 47, polling 24, yields 10 | Kernels 56, polling 27 | Kernels 66, polling 27 |
+| `advection 4096` | Kernel 52, polling 13, yields 12 | Kernel 53, polling 18, yields 4 | Kernel 59, polling 20, interrupts between CPUs 9 |
+
+The short cases wait for cache lines. Issuing is not their bottleneck: one worker issues and runs an iteration of `poisson 8` in 1.9 µs, even on a busy machine. In the long ones,
+all cores wait for the slowest.
+
+## Tuning
+
+One build with a switch for each change (d7d57b59), on 16 cores of the quiet machine: seconds of three alternating runs, all with checked results. Runs of one variant differ by up
+to 40%. *Local* rows have half the problem on 2 nodes of 4 workers of the busy machine, and give the median and range of 4 to 6 runs.
+
+| Change | Case | Without | With | Kept |
+| --- | --- | --- | --- | --- |
+| A trial may lose one interval instead of 5 ms, and later four | `poisson 1024`, 4 nodes | 3.44, 2.53, 2.48; 66-87% compiled | 2.85, 2.76, 2.16; 84-90% | Yes, 57a832e8. The gain is within the noise, but its test shows the failure: 2% compiled against over 95% |
+| | The same on one node | 1.84, 2.48, 1.60; 88-95% | 2.08, 2.51, 2.14; 88-96% | |
+| | Local `poisson 724` | 1.68 (1.45-1.79) | 1.44 (1.32-1.54) | |
+| That, and compiled schedules win ties of narrow launches | `poisson 1024`, 4 nodes | 2.85, 2.76, 2.16 | 2.87, 2.57, 2.26 | No |
+| Always compiled | `poisson 1024`, 4 nodes | 3.44, 2.53, 2.48 | 2.50, 2.17, 2.54 | No |
+| | The same on one node, where no task is then stolen after the fourth replay | 1.84, 2.48, 1.60 | 1.84, 2.20, 1.54 | |
+| | `advection 4096`, one node | 1.75, 1.84, 1.68 | 1.84, 2.04, 1.81 | |
+| | `poisson 256`, one node | 0.68, 0.69, 0.68 | 0.72, 0.74, 0.71 | |
+| | `advection 128`, one node | 1.05, 0.98, 1.03 | 1.08, 1.06, 1.10 | |
+| The issuing thread waits up to 20 µs for a launch's transfers before its own task | `poisson 256`, 4 nodes, always compiled | 1.16, 1.14, 1.17 | 0.89, 0.93, 0.91 | Yes, 60916343: for a lane with one task under 10 µs, and only with shared memory |
+| | The same with the selector | 0.85, 0.87, 1.02 | 0.92, 0.93, 0.94 | |
+| | `poisson 64`, 4 nodes | 2.58, 2.32, 2.50 | 2.30, 2.33, 2.16 | |
+| | `advection 128`, 4 nodes, always compiled | 1.63, 1.71, 2.09 | 1.91, 1.74, 2.05 | |
+| | Local `poisson 181`, with the switch | 1.52 (1.45-1.57) | 1.34 (1.14-1.55) | |
+| | Local `poisson 724`, with the switch: why long tasks are exempt | 1.44 (1.32-1.54) | 1.91 (1.59-2.67) | |
+| | Local `poisson 181`, as committed | 1.33 (1.07-1.44) | 1.25 (0.95-1.39) | |
+| | Local `advection 256`, as committed | 1.46 (1.29-1.61) | 1.26 (1.18-1.41); better in all 6 pairs | |
+| | Local `poisson 45`, as committed | 1.28 (1.13-1.61) | 1.39 (1.23-1.58) | |
+| | Local `advection 90`, as committed | 0.84 (0.64-0.99) | 0.91 (0.67-1.14) | |
+| The same with 5 µs | `poisson 256`, 4 nodes, always compiled | 1.16, 1.14, 1.17 | 0.91, 0.96, 0.93 | No |
+| | `advection 128`, likewise | 1.63, 1.71, 2.09 | 1.75, 1.38, 1.86 | |
+| No lane for the issuing thread: the last worker runs two | `poisson 64`, 4 nodes | 2.58, 2.32, 2.50 | 2.71, 2.44, 2.70 | No |
+| | The same on one node | 1.17, 1.26, 1.22 | 0.98, 1.20, 1.09 | No: it doubles the time of longer tasks |
+| Not folding again on retiring, as a bound: the value is left out | `poisson 64`, one node | 1.17, 1.26, 1.22 | 1.09, 1.25, 1.12 | No: within the noise, and a later reader may need the value |
+| Lanes prefetch a future's value while they poll it | `poisson 64`, 4 nodes | 2.58, 2.32, 2.50 | 2.66, 2.34, 2.39 | No |
+| `pause` between polls of the rings | `poisson 64`, 16 nodes | 2.26, 2.09, 2.60 | 1.86, 2.12, 2.16 | No |
+| | Local, 8 nodes | 0.97 (0.85-1.11) | 0.99 (0.89-1.14) | |
+| | `advection 128`, 16 nodes | 1.33, 1.30, 1.20 | 1.19, 1.25, 1.34 | |
+| Huge pages for fields | `poisson 1024`, 16 nodes | 2.59, 2.23, 2.35 | 2.92, 2.47, 2.07 | No |
+| | The same on 4 nodes, always compiled | 2.50, 2.17, 2.54 | 2.01, 2.11, 3.61 | |
+| | The same on one node | 1.84, 2.20, 1.54 | 2.15, 2.15, 1.53 | |
+| | `advection 4096`, 16 nodes | 1.34, 1.83, 2.49 | 1.84, 2.04, 1.61 | |
+| | The same on 4 nodes | 1.68, 1.80, 1.69 | 1.63, 1.75, 1.84 | |
+| | The same on one node | 1.75, 1.84, 1.68 | 1.80, 1.69, 1.60 | |
+| One worker instead of 4 on each node; two | `poisson 64`, 4 nodes | 2.58, 2.32, 2.50 | 1.53, 1.56, 1.92; 1.74, 2.12, 2.21 | As advice in the manual |
+
+Wrong guesses:
+
+- **Contention was suspected of ending the trials of `poisson 1024`.** It affected at most 2% of the fragments.
+- **First touches by stolen tasks were suspected of the spread on one node.** It is as wide when schedules are always compiled, or with huge pages, and MPI's own
+  runs took 1.76 to 2.36 s. The machine shows one NUMA domain, so binding has nothing to keep local. The first launches are stolen in both variants, so this is no proof.
+- **`advection 128` was thought to have tasks of 5 µs.** They take about one, and the rest is its halos of 2 KiB, on MPI too. Waiting for the transfers cannot help there.
+
+We did not find why `poisson 256` without the wait is slower when it is always compiled than when the selector compiles 99% of it.

@@ -71,7 +71,7 @@ The headers sufficed for the routes. Two facts came only from the manual. `OpenR
 | Finding | Outcome |
 | --- | --- |
 | Relays | fcab8ad0 disables both kinds under synchronous launches, which closes the sequence above. The README lists a similar stall with asynchronous launches as a known issue, which has no test |
-| Cycles | 8e6ab057 adds a test, and sanitizer builds repeat each check. They apply each exit before the next fragment, so only other builds defer several exits. I3 is now read as allowing a cached result of the check |
+| Cycles | 8e6ab057 added a test, and repeated each check in sanitizer builds only, which did not restore I3. a8d657f6 removes the `ExitLog`: every build [checks each precondition](schedules-on-several-nodes.md#restoring-i3) |
 | The listing stop | It stayed at first. It is now reverted, and the three cases require exact listings again |
 | One flush | d739a7f5 reverts it, with its test |
 

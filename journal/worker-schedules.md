@@ -80,3 +80,4 @@ task, against 16 and 18 with 0.5.0, in two runs on the busy machine. C4 and C5 w
 - **128 cores and several NUMA domains.** Every worker reads every worker's result line, and without a reduction also every counter of finished
   fragments. That is 16,000 transfers at 128 workers, so both need two levels, one for each L3 domain. First touch already happens on a tile's
   worker unless that task is stolen, but memory stays local only if workers are bound to their domain, which needs hwloc. The machines here have one domain.
+  The measured growth from 16 to 32 cores is in [the other entry](schedules-on-several-nodes.md#128-cores-and-several-numa-domains).
