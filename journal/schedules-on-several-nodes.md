@@ -185,3 +185,64 @@ Wrong guesses:
 - **`advection 128` was thought to have tasks of 5 µs.** They take about one, and the rest is its halos of 2 KiB, on MPI too. Waiting for the transfers cannot help there.
 
 We did not find why `poisson 256` without the wait is slower when it is always compiled than when the selector compiles 99% of it.
+
+## Background threads
+
+From 2 to 4 s after the start of `poisson 64` on 16 nodes, other threads ran for 165 ms of each second, in 2,200 time slices: the agents 80, etcd 65 and the programs' own 20. The issuing
+threads waited 176 ms of each second for their cores, in sum. The nodes run in lock step, so each such wait stops all of them: up to 18% of the time, in one sample. MPI has no such
+threads. That may be the whole gap of the long cases on several nodes. We did not try to slow the heartbeats, since failure detection depends on them.
+
+## Other programs
+
+A ring of 48 tiles with a halo and a sum in each step, written for this measurement in three languages (d0c9f96d). The speed-up over `--sequential` on 16 cores, from single runs whose
+sequential form took 3 to 8 s. Every figure's result equals the sequential one.
+
+| Task | C++: one node | 4 nodes | 64 workers | Fortran: one node | 4 nodes | 64 workers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.2 µs | 9.5 | 6.1 | Under 0.24 | 9.2 | 5.9 | Under 0.27 |
+| 11 µs | 16.1 | 13.5 | 1.3 | 15.2 | 12.1 | 1.1 |
+| 100 µs | 15.5 | 14.7 | 7.6 | 14.8 | 14.8 | 7.1 |
+| 9 ms | 15.6 | 14.9 | 13.4 | 15.5 | 15.1 | 13.3 |
+
+"Under" marks a run that the script ended after 15 s. More workers than cores cost short tasks dearly, since workers then sleep and are woken in each step. On one core, 64 workers
+finish 5,000 steps of the shortest task with the right result, in 0.39 s (0.38-0.44) against 0.39 s (0.36-0.44) for 0.5.0.
+
+Python's tasks of 24 µs gain 4.4 on 16 nodes, 1.0 on 16 nodes of 4 workers, and under 0.44 on one node of 16, whose workers share the interpreter lock. The longer Python tasks have no figure
+for 16 cores: we had underestimated them, and their sequential runs exceeded the same 15 s. On one core, 4 workers took 1.3, 1.4 and 1.1 times the sequential time for tasks of 10 µs, 25 µs
+and 1.4 ms, in runs of 0.1 s with equal results.
+
+## 128 cores and several NUMA domains
+
+From 16 to 32 cores, an iteration of `poisson 64` grows from 9.8 to 14.1 µs on one node, and from 9.7 to 14.1 on MPI, although each core has half the arithmetic. On 4 nodes it grows from 20 to 25,
+and with a node for each core from 15 to 24. The figures for 32 cores are single runs, and leave no core for the background threads.
+
+On one node, every worker reads a line of every other for each reduction. If the 4.3 µs for 16 more workers are linear, 128 take 40 µs, against 23 for MPI if its growth is logarithmic. So results and
+fragment counters need two levels, one for each L3 domain, from about 64 workers on. The release itself does not grow. With several NUMA domains, workers must be bound to a domain, and a tile's first task
+must not be stolen across domains. Until then, one node for each domain under `numactl` is the untested substitute. No machine here shows more than one domain, so hwloc is not used.
+
+## Final results
+
+The code of 28bd9ce1 with default options, on 16 cores of the quiet machine: time over MPI's in three alternating rounds. Runs last 10 to 28 s, and every result was checked. Eight runs that ended before 10 s
+were repeated with a larger count. MPI took 534 to 1,120 µs for an iteration of `poisson 1024`, and 2.6 to 3.8 ms for a step of `advection 4096`. The attempts are those of [Each change](#each-change)
+and [Tuning](#tuning), and the profiles are in [Profiles](#profiles).
+
+On 32 cores, single runs of 12 to 20 s gave 1.71, 1.78 and 1.00 for `poisson 64`, and 1.46 for `advection 128` on 32 nodes. The other cases did not fit the time on that machine.
+
+| | Shape | Figure | Target | Profile | Attempts |
+| --- | --- | --- | --- | --- | --- |
+| C1, `poisson 64` | 16 nodes | 1.59 (1.40-1.62) | 1.1: missed | 62% polling: 8 stages of reductions and a halo; background threads | Radix 4, issuing in the waits, compiling, `pause` |
+| | 4 nodes | 2.01 (1.99-2.20) | 1.1: missed | 43% polling: each value passes through two issuing threads | Compiling, waiting for transfers, no lane, prefetching, fewer workers |
+| | One node | 0.97 (0.95-1.00) | 0.8: missed | 32% waiting for other lanes. Plain threads take 0.77 here | Masks, no lane, no second fold, binding |
+| C2, `poisson 256` | 16 nodes | 1.36 (1.33-1.39) | 1.0: missed | 46% polling | None at this size; those of `poisson 64` |
+| | 4 nodes | 1.45 (1.42-1.49) | 1.0: missed | 32% polling | Compiling, idle workers' service, waiting 5 and 20 µs for transfers |
+| | One node | 1.02 (0.94-1.02) | 1.0: missed, within the range | 28% waiting for other lanes | Always compiling, ties for compiled schedules (0.66, 0.79, 0.68 s against 0.68, 0.69, 0.68) |
+| C2, `poisson 1024` | 16 nodes | 1.18 (1.16-1.33) | 1.0: missed | 34% waiting for the slowest node; background threads | Huge pages only |
+| | 4 nodes | 1.20 (1.06-1.29) | 1.0: missed | 27% waiting | The trial's allowance, ties, always compiling, huge pages |
+| | One node | 0.88 (0.62-1.03) | 1.0: met, within MPI's spread | 66% kernels | The same |
+| C3, `advection 128` | 16 nodes | 1.30 (1.25-1.32) | 1.1: missed | 42% polling, 8% yields | Compiling, `pause` |
+| | 4 nodes | 1.96 (1.91-2.07) | 1.1: missed | A halo is copied between three pairs of cores | Compiling, idle workers' service, waiting 5 and 20 µs for transfers |
+| | One node | 1.17 (1.07-1.47) | 1.1: missed, within the range | 24% polling the counters | Masks, always compiling |
+| C3, `advection 4096` | 16 nodes | 1.03 (1.02-1.22) | 1.0: missed | 25% waiting for the slowest node | Huge pages only |
+| | 4 nodes | 1.15 (1.08-1.44) | 1.0: missed | 22% waiting | Huge pages only |
+| | One node | 1.05 (1.01-1.39) | 1.0: missed | 20% waiting, 9% interrupts between CPUs | Huge pages, always compiling |
+| C4 | One node | 0.75: 824 cycles (752-974) with 128 tiles, and 1,094 (944-1,447) with 16. Runs of 11 to 14 s, with counters added | 1.5: met, with I3 | | Masks; 4.9 without them |
