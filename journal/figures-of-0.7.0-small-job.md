@@ -60,8 +60,8 @@ All seven are missed, R1 within its error.
 | --- | --- | --- | --- | --- |
 | H3 | 2 times, or 65% of 400 steps/s | 1.24 times; 39% | [The critical path](critical-path-of-a-step.md#measured-on-64-machines) | [Flush policies](cost-of-a-step-outside-tasks.md); [fewer machines](fewer-machines.md#forced-selections) |
 | H4 | 2.5 times | 1.59 and 0.99 | [Bare sockets are no faster](critical-path-of-a-step.md#the-implicit-solver-is-at-the-speed-of-bare-sockets) | [Patterns of reductions](reduction-patterns.md); [fewer machines](fewer-machines.md) |
-| H5 | 9 s | 27 and 20 s on 495 machines at 3b36cba5: set-up, pause, exit, checkpoints and snapshots. The set-up on 127 is now 0.8 s shorter | [Phases](where-the-time-goes.md#what-stands-in-the-way); [waits](set-up-and-exit.md#profile) | [Storage connections and relays](where-the-time-goes.md#hard-cases); [the chain and the first plan](set-up-and-exit.md#the-chains-through-the-planners) |
+| H5 | 9 s | [12 to 15 s on 495 machines](tuning-the-step-at-scale.md#the-run-at-full-size) for set-up, pause and exit, and about 7 more for checkpoints and snapshots. The set-up on 127 is now 0.8 s shorter | [Phases](where-the-time-goes.md#what-stands-in-the-way); [waits](set-up-and-exit.md#profile) | [Storage connections and relays](where-the-time-goes.md#hard-cases); [the chain and the first plan](set-up-and-exit.md#the-chains-through-the-planners) |
 | H6 | 85% of TCP | 40%, with the small job | [Rank 0's machine](delivery-rate.md#one-flush-for-a-store) | [Eviction, threads, `O_DIRECT`, `syncfs`](delivery-rate.md) |
 | R1 | 2% | 2.4 ± 0.6% | [32 machines at 1 kHz](checkpoint-interval.md#where-the-loss-arises) | [Trickles and the interval](checkpoint-interval.md); [pacing](checkpoint-pacing.md) |
-| R2 | 4 s | 6.5 s (4.2-12.1) in the small job; 8.9 and 5.5 s on 495 machines | [The timeline](recovery-timeline.md), and the table above | [Detection](failure-detection.md#one-minimum-for-all-sizes); [the spare's load](recovery-timeline.md#the-start-on-500-machines-and-with-large-state); [a message log](fast-recovery.md) |
+| R2 | 4 s | 6.5 s (4.2-12.1) in the small job; 6.4 s (4.6-7.8) on 495 machines, as the runs report it | [The timeline](recovery-timeline.md), and the table above | [Detection](failure-detection.md#one-minimum-for-all-sizes); [the spare's load](recovery-timeline.md#the-start-on-500-machines-and-with-large-state); [a message log](fast-recovery.md) |
 | R3 | 0.8 | 0.69 (0.59-0.71), against 0.43 for 0.5.0 | [Each kill's loss](checkpoint-interval.md#frequent-failures-on-idle-cores) | There: a sixth; no balancing. [A quarter](checkpoint-interval.md#large-state-and-frequent-failures) |

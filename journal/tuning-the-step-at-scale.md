@@ -89,3 +89,37 @@ What remains, in order:
 ## Questions for the run at full size
 
 What is the ratio to 0.5.0 in three alternating pairs, and what do plain sockets reach on those machines? Decided beforehand: the new build runs first, node 123 is paused at second 45 of each run, and every run is reported.
+
+## The run at full size
+
+**805 machines were refused again, so this is 495 and 5 spares.** A release build of a2be34b0 without logging alternated with 0.5.0. All six runs had the checksum e3e18f72c17b7032, exited with
+status 0 on all machines, and had no recovery but that of the pause, for which `SIGSTOP` stopped the machine's agent and program. Times are in seconds.
+
+| Run, in this order | Launch to the last exit | Set-up | Lost to the pause; repeated work in it | After the last step | Steps/s in the loop without the pause | p99 over the mean step | Peak memory, MB |
+| --- | ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| New | 168.4 | 5.8 | 4.6; 1.5 | 1.3 | 64.7 | 12.9 | 483 |
+| 0.5.0 | 202.3 | 5.8 | 22.1; 19.2 | 2.0 | 58.6 | 11.7 | 489 |
+| New | 165.9 | 5.3 | 7.8; 5.4 | 1.9 | 67.1 | 11.3 | 374 |
+| 0.5.0 | 179.5 | 6.3 | 9.2; 5.7 | 1.7 | 62.4 | 12.2 | 497 |
+| New | 180.2 | 4.8 | 6.4; 4.0 | 1.6 | 60.1 | 14.8 | 345 |
+| 0.5.0 | 181.6 | 5.3 | 14.6; 11.6 | 1.5 | 66.3 | 9.8 | 450 |
+
+**H1 is missed: 1.08 times the release by the medians,** and 1.20, 1.08 and 1.01 in the pairs. The mean gain is 16 s, of which the pause gives 9. The loop's 2% are within the noise, and it was slower in the third pair.
+
+The earlier [1.31](where-the-time-goes.md#second-table-3b36cba5) did not recur. There, stalled checkpoints cost 0.5.0 23 and 29 s at the pause, and up to 35 s or more at the exit. Here its exits were prompt.
+
+`socket-exchange --peers 6 --bytes 12000 --work 3717 --rounds 800` took 15.8 ms for a round after the first pair, and 13.9 after the last. The work is the 2.3 ms of 800 machines, scaled to 495, and was not measured on these.
+Our step took 14.9 to 16.6 ms with its checkpoints and snapshots. So the runtime is at the speed of bare sockets with a static placement, and 1.5 times the release would need a step of about 11 ms.
+
+Set-up, pause and exit add up to 11.7, 15.0 and 12.8 s. Checkpoints and snapshots were not timed in these runs, and cost 7 s in the earlier ones. **H5 is missed** even without them, and **so is R2.**
+
+The peak memory is twice the 185 MB of 0.4.0 on 800 machines, and lower than 0.5.0's here. The nodes have 1.6 times the tiles; the rest was not examined.
+
+## The targets
+
+| Target | Figure | Profile | Measured attempts |
+| --- | --- | --- | --- |
+| H1: 2 times the release, or at least 1.5 | **Missed:** 1.08 (1.01-1.20) on 495 machines. Not run on 800 | [Phases and waits](where-the-time-goes.md); [the saturated machine](#where-the-time-goes) | [Eight switches](#messages-and-limits); [fewer machines](#fewer-better-machines); [annealing](balancing-machines-with-bursts.md); [connections and relays](where-the-time-goes.md#hard-cases) |
+| H2: 1.6 times | **Missed:** [1.02](figures-of-0.7.0-small-job.md#results) | [The critical path](critical-path-of-a-step.md#the-explicit-step); [the cost of frames](cost-of-a-step-outside-tasks.md) | [Halo buffers and holds](critical-path-of-a-step.md#measured-on-64-machines); [fewer machines](fewer-machines.md); [steal time](balancing-machines-with-bursts.md) |
+| H7: 2.5 | **Missed:** 12.9 (11.3-14.8), against 11.7 (9.8-12.2) for 0.5.0. About 5 on 200 machines | [The rate over 100 ms](#where-the-time-goes) varies threefold. `coastal` also times node 0's issuing, which blocks once in 20 steps; [that share](where-the-time-goes.md#second-table-3b36cba5) was not separated | [Fences and annealing](balancing-machines-with-bursts.md#questions-for-64-and-140-machines): 4.0 to 6.4 against 3.7 to 5.4. The runs that switched variants here had 4.8 to 5.4 |
+| H8: 0.75 | **Met** by 2397dc72: 0.76 (0.72-0.78). Not repeated since | [From a proposal to its end](lending.md#nodes-that-share-their-core-c157696d-reverted) | [Reports of contention](lending.md#nodes-that-share-their-core-c157696d-reverted); [fences](balancing-machines-with-bursts.md#the-lead-of-issuing-h8) |
