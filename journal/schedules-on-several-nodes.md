@@ -246,3 +246,27 @@ On 32 cores, single runs of 12 to 20 s gave 1.71, 1.78 and 1.00 for `poisson 64`
 | | 4 nodes | 1.15 (1.08-1.44) | 1.0: missed | 22% waiting | Huge pages only |
 | | One node | 1.05 (1.01-1.39) | 1.0: missed | 20% waiting, 9% interrupts between CPUs | Huge pages, always compiling |
 | C4 | One node | 0.75: 824 cycles (752-974) with 128 tiles, and 1,094 (944-1,447) with 16. Runs of 11 to 14 s, with counters added | 1.5: met, with I3 | | Masks; 4.9 without them |
+
+## Beside 0.5.0
+
+Three figures above exceed those that the targets list for 0.5.0, which came from another machine. Alternating on one idle machine, with equal results, none is worse. Seconds:
+
+| | 0.5.0 | 0.7.0 |
+| --- | --- | --- |
+| `poisson 64 2600`, 16 nodes | 10.58, 11.43, 10.63 | 11.31, 10.60, 10.77 |
+| `poisson 1024 10`, 16 nodes | 4.23, 4.71, 5.25 | 3.70, 4.46, 4.72 |
+| `advection 128 1100000`, 4 nodes | 10.95, 10.91, 11.68 | 10.74, 10.68, 10.96 |
+
+**A blocking all-reduce of empty tasks on 16 nodes of 2 workers is worse.** Microseconds for a round on that machine, in alternating runs of about 2 s with equal checksums:
+
+| | First series | Second series |
+| --- | --- | --- |
+| 0.5.0 | 6.2, 5.7, 5.8 | 13.8, 6.0, 6.9, 6.4, 5.0, 5.8 |
+| 0.7.0 | 9.3, 8.3, 8.5 | 20.4, 9.1, 8.8, 10.2, 7.9, 7.8 |
+| Any worker steals from a polling one | 8.4, 7.8, 5.7 | |
+| Workers spin for 50 µs instead of 20 ms | 6.5, 7.0, 6.6 | |
+| Both | 6.2, 6.1, 5.7 | |
+| Only the issuing thread steals from a polling worker | | 9.5, 7.8, 7.1, 8.8, 7.9, 8.4 |
+
+Our reading is that 0.5.0's second worker falls asleep, so the issuing thread runs both tasks, which is cheaper than handing one over. Only both changes together restore that, and they undo
+the delayed stealing of [worker-schedules.md](worker-schedules.md). We did not time the ported programs with both. The last row changed neither `poisson` nor `advection` beyond the noise. None is kept.
