@@ -55,11 +55,38 @@ The one-core runs of a build ran side by side.
 | A single launch | 35.2, 25.7, 10.7 | 24.0, 19.3, 13.4 |
 | An index launch | 8.6, 7.4, 6.4 | 12.1, 14.3, 13.2 |
 
+## The final code
+
+28bd9ce1 in the same way, in runs of 7 to 13 s. The host took 52, 5 and 6 CPU seconds from the rounds. The other figures above were not repeated.
+
+| Figure | Floor | 0.5.0 | Now | Verdict |
+| --- | --- | --- | --- | --- |
+| Replayed empty task, ns | 55 | 64.6, 64.8, 70.4 | 63.2, 70.4, 70.5 | At the top of the release's range; both miss |
+| Another node's launch in `stencil`, ns | 10 | 9.5, 9.4, 10.3 | 9.9, 11.1, 16.5 | **Above its range,** with equal instruction counts |
+| Analyzed empty task, ns | 700 | 616, 636, 644 | 591, 633, 654 | Kept |
+| A subset that is used once, µs | 1.5 | 1.60, 1.53, 1.93 | 1.54, 1.78, 1.59 | In its range; both miss |
+| `launch-cost` of another node: C++, ns | | 9.5, 9.5, 10.0 | 9.4, 11.0, 10.1 | 6% slower |
+| C | | 21.0, 20.0, 21.0 | 20.8, 22.8, 21.3 | 1% slower |
+| Fortran | | 25.0, 23.4, 24.6 | 27.8, 30.6, 28.3 | **Worse by 15%** |
+| Local: C++ | | 51, 54, 54 | 55, 55, 57 | 2% slower |
+| C | | 113, 114, 130 | 101, 127, 128 | In its range |
+| Fortran | | 121, 140, 151 | 147, 144, 144 | In its range |
+| Python, µs: a direct call | | 6.6, 5.7, 6.7 | 6.1, 10.5, 8.9 | No runtime is involved, so this is the noise |
+| A single launch | | 13.4, 11.6, 15.3 | 11.5, 13.3, 12.5 | In its range |
+| An index launch | | 7.3, 7.1, 8.6 | 7.8, 14.0, 7.2 | In its range |
+| All-reduce on 16 nodes of 2 workers, µs | | 19.2, 8.9, 7.6 | 12.2, 10.7, 10.8 | **Worse by 20 to 40%** in the quiet rounds |
+| The same with stealing from a polling worker | | | 9.4, 9.6, 9.6 | Not kept |
+| The same with workers that spin for 50 µs instead of 20 ms | | | 9.0, 9.2, 10.5 | Not kept |
+| The small `ocean` on 16 nodes, ms | | 4.07, 4.55, 4.98 | 3.59, 5.43, 5.30 | Slower in five of six pairs with series B |
+| The same on one node | | 4.78, 5.24, 4.67 | 5.81, 6.11, 5.16 | **Worse by 11 to 22%** |
+
 ## What is worse
 
-- **Fortran's launch of another node,** by 20%: see [its attempts](fortran-launch-arguments.md).
+- **Fortran's launch of another node,** by 15 to 20%: see [its attempts](fortran-launch-arguments.md).
 - **The all-reduce with 2 workers.** In series B, it stayed slow without compiled schedules (10.6, 11.7, 10.7), without the moves between CPUs (11.6, 12.4, 11.8), and without
   the idle workers' service (9.9, 11.0, 10.9). On 2 nodes of 2 workers, the new build was faster in four of five pairs.
+  Earlier stealing and shorter spinning each remove a part of the loss; see also [the comparison there](schedules-on-several-nodes.md).
+- **The small [ocean step](ocean-without-splitting.md) on one node,** in all six pairs. The cause was not found.
 - **The long period's memory.** An `AccessPlan` has grown from 144 to 160 bytes, which is 3 MB here, and a `Recording` by about 70.
 
 Python's index launch looked twice as slow in series A. On another machine, both builds had runs at 5 to 7 µs and runs at 13 to 15, and their profiles were alike.

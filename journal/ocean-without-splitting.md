@@ -56,9 +56,20 @@ Commit 66b2d2bc has a switch for each, and 6282fbfb reverts it. One node of 16 w
 
 The ratios are medians of the rounds' ratios. In the first round, the runs of MPI and those without a switch were profiled, which slows them.
 
+## The final code
+
+The small size at 28bd9ce1, in three rounds of 2,100 steps and 8 to 13 s. MPI took 4.45, 5.41 and 4.39 ms. The large size was not repeated.
+
+| Rate over MPI's | 0.5.0 | Now |
+| --- | --- | --- |
+| 16 nodes | 1.09 (0.88-1.19) | 1.00 (0.83-1.24) |
+| One node | 0.94 (0.93-1.03) | 0.85 (0.77-0.89) |
+
+C5 is missed at both sizes, with 1.00 and 1.68. One node was slower than 0.5.0 in every pair of both series.
+
 ## Decision
 
-None is kept. No attempt reaches a target, and nearly every switch beat the run without one by 5 to 15%, which suggests that those three runs were slow by chance.
+None is kept. No attempt reaches a target, and nearly every switch beat the run without one by 5 to 15%, so those three runs may have been slow by chance.
 Huge pages had shown no gain in three earlier series.
 
 The larger window is the one to repeat in long runs: it was the fastest of the current code in two rounds and within 1 ms of that in the third. A step has 11,008 tasks, and `IssueLimit` allows 16,384 on
