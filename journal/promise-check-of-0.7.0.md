@@ -93,3 +93,7 @@ This was not repeated on the final commit, whose only change to checkpoints is t
 | Relays | The record does not show whether a frame was relayed, and the runs had at most about 20 machines |
 | Histories and forcing in C, Fortran and Python, in single precision, from Zarr, on masked grids, with a changed input or `--resume-from`; that a resume reads no earlier record | The recorder is C++, and reads NetCDF-3 and 4. Its observer reads the history through `.zmetadata` four times a second, and not with xarray |
 | Bounded memory, blocking issue, divergence, authentication, full or corrupt disks, NFS | Only the tests that docs/guarantees.md lists |
+
+## Repeat on the final code
+
+An author of the product ran the same campaign on 00bf74fc, whose source equals that of the check above, with the new seeds 1001 to 1024. In 24 runs with 774 faults and changes, every checked promise held.
