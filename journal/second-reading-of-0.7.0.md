@@ -79,5 +79,5 @@ e53e6472 to any run with a measured time between failures. That sixth was tuned 
 | --- | --- |
 | Five cases had their fault earlier | They wait for the exits, and then for their former time |
 | The mutation patch of the admission | It applies again |
-| The total timeout of the Slurm requeue | It stays at 33 s for the requeue and 45 s after it. The former 45 s for both left 15 s for a job that competes with the other tests for cores, so the case was a timed test |
+| The total timeout of the Slurm requeue | It is 45 s again. We first took the case for a timed test, but a threefold overload adds only about 1 s to its 35 |
 | The refusal that can reach a restarted agent | Open. That agent exits with the message, and the run continues |
