@@ -20,7 +20,7 @@ PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 BUG_HARNESS_FILES = $(call list_files,tests/bugs/check.py 'tests/bugs/harness/*.py')
 
 .PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain test-numpy test-newest repeat
-.PHONY: build-release build-asan build-tsan test-packages
+.PHONY: build-release build-asan build-tsan test-packages test-timed
 .PHONY: lint lint-includes lint-format lint-shell lint-python lint-types lint-harness lint-scripts lint-tidy lint-packages
 .PHONY: conda-package format clean
 
@@ -66,6 +66,10 @@ build-asan build-tsan: test-packages
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
 test-asan test-tsan: test-%: build-%
 	$(call RUN_TESTS,--shared,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
+
+test-timed: build-release
+	cmake --install build --prefix build/timed-prefix >/dev/null
+	xargs tests/bugs/check.py build/timed-prefix --jobs $$(($(JOBS) / 4 + 1)) <tests/bugs/timed-cases.txt
 
 test-toolchain:
 	JOBS=$(JOBS) $(STAGE) scripts/check-current-toolchain.sh
