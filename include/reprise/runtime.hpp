@@ -320,6 +320,8 @@ class Runtime {
   bool is_replaying_legacy_call();
   /// The same for Reprise 0.4 and all earlier versions.
   bool is_replaying_call_before_upgrade();
+  /// The same for Reprise 0.5 and all earlier versions.
+  bool is_replaying_call_of_version_05();
   void destroy_dynamic_field(Handle field, CallSite site);
   /// The bytes that a read returns.
   std::size_t get_read_size(Handle field, Handle subset, CallSite site);

@@ -146,6 +146,10 @@ bool Runtime::is_replaying_call_before_upgrade() {
   return is_next_call_before(*frontend_, frontend_->upgrade_position);
 }
 
+bool Runtime::is_replaying_call_of_version_05() {
+  return is_next_call_before(*frontend_, frontend_->version_05_end_position);
+}
+
 const TaskType& Runtime::define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data,
                                      std::optional<ElementType> result_type) {
   if (function == nullptr) throw Error(fmt::format("define_task: the function of task {} is null", name));

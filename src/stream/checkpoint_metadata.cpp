@@ -143,6 +143,7 @@ std::string encode_metadata(CheckpointMetadata metadata) {
   if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
   if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
   document["upgrade_position"] = metadata.upgrade_position;
+  document["version_05_end_position"] = metadata.version_05_end_position;
   document["accepts_netcdf_extension"] = metadata.accepts_netcdf_extension;
   if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
     document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
@@ -187,6 +188,9 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   metadata.legacy_end_position =
       legacy_end != document.end() ? std::optional(legacy_end->get<std::uint64_t>()) : std::nullopt;
   metadata.upgrade_position = document.value("upgrade_position", metadata.stream.position);
+  const bool is_after_version_05 = document.contains("accepts_netcdf_extension");
+  metadata.version_05_end_position = document.value(
+      "version_05_end_position", is_after_version_05 ? metadata.upgrade_position : metadata.stream.position);
   metadata.accepts_netcdf_extension = document.value("accepts_netcdf_extension", true);
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =

@@ -92,8 +92,9 @@ struct CheckpointMetadata {
   /// Stream::legacy_end_position. Absent if Reprise 0.3 or earlier wrote this checkpoint.
   std::optional<std::uint64_t> legacy_end_position = 0;
   BaseDirectoryPaths base_directory{};
-  std::uint64_t upgrade_position = 0;     ///< Stream::upgrade_position.
-  bool accepts_netcdf_extension = false;  ///< Stream::accepts_netcdf_extension.
+  std::uint64_t upgrade_position = 0;         ///< Stream::upgrade_position.
+  std::uint64_t version_05_end_position = 0;  ///< Stream::version_05_end_position.
+  bool accepts_netcdf_extension = false;      ///< Stream::accepts_netcdf_extension.
 };
 
 std::string encode_metadata(CheckpointMetadata metadata);

@@ -75,6 +75,7 @@ void Resumer::load_target(const ResumePoint& point) {
   }
   stream_.legacy_end_position = target_->legacy_end_position.value_or(target_->stream.position);
   stream_.upgrade_position = std::min(target_->upgrade_position, target_->stream.position);
+  stream_.version_05_end_position = std::min(target_->version_05_end_position, target_->stream.position);
   stream_.accepts_netcdf_extension = target_->accepts_netcdf_extension;
   launch_sampler_.set_samples(std::move(target_->launch_samples));
   ProgramIdentity* identity = stream_.context.identity.get();
@@ -119,6 +120,7 @@ CheckpointMetadata Resumer::create_metadata() const {
   metadata.digest_before_request = digest_before_request_;
   metadata.legacy_end_position = stream_.legacy_end_position;
   metadata.upgrade_position = stream_.upgrade_position;
+  metadata.version_05_end_position = stream_.version_05_end_position;
   metadata.accepts_netcdf_extension = stream_.accepts_netcdf_extension;
   metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
   stream_.time_marks.save_marks(metadata.measurements);

@@ -58,7 +58,8 @@ struct Stream {
   std::uint64_t token_digest = 0;
   /// Reprise 0.3 or earlier ran the stream up to this position, so the digest has the calls as that version made them.
   std::uint64_t legacy_end_position = 0;
-  std::uint64_t upgrade_position = 0;  ///< The same for Reprise 0.4 and earlier.
+  std::uint64_t upgrade_position = 0;         ///< The same for Reprise 0.4 and earlier.
+  std::uint64_t version_05_end_position = 0;  ///< The same for Reprise 0.5 and earlier.
   /// Reprise 0.5 or earlier started the run, so its digest may have a save_fields to a path such as "state.nc".
   bool accepts_netcdf_extension = false;
   /// The position of the final checkpoint that the process has restored. A stream that ends at 0 needs none either.

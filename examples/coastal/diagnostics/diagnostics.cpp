@@ -172,7 +172,7 @@ void Diagnostics::write_series(std::uint64_t step) {
   step -= step % sample_interval;
   const std::uint64_t first_step = std::max(first_sample_step_, get_first_series_step(step));
   const std::string path = get_series_path(first_step);
-  if ((should_mask_dry_stations_ || !runtime_.is_replaying_call_before_upgrade()) &&
+  if ((should_mask_dry_stations_ || !runtime_.is_replaying_call_of_version_05()) &&
       !runtime_.is_replaying_legacy_call()) {
     runtime_.launch<write_masked_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(first_step),
                                        get_row_index(step), mesh_.cells[station_cells_]);

@@ -35,7 +35,7 @@ Totals compute_tile_totals(std::span<const Flow> flow, std::span<const TracerMas
 class Diagnostics {
  public:
   /// `runtime` and `mesh` must outlive the diagnostics. The values of a dry station are written as NaN. Reprise 0.4.0
-  /// did so only with `should_mask_dry_stations`, which selects the task in a replay of its run.
+  /// and 0.5.0 did so only with `should_mask_dry_stations`, which selects the task in a replay of its run.
   Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, const std::vector<Probe>& stations,
               std::vector<Probe> transect, std::filesystem::path output_directory, bool should_mask_dry_stations);
 
