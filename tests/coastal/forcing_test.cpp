@@ -174,6 +174,26 @@ TEST(Forcing, ColumnsOfTheClockAreJoined) {
   }
 }
 
+TEST(Forcing, PartsOfADateMayHaveAnyOrderAndAZone) {
+  for (const char* text :
+       {"day,month,year,hour,minute,level\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
+        "dd,mm,yyyy,hh,mm,level\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
+        "hour,minute,level,month,day,year\n0,30,0,3,1,2024\n13,45,1,3,1,2024\n",
+        "year,month,day,hour,minute,level\n2.024e+03,3.0,1.0,0.0,30.0,0\n2024.0,3.0,1.0,13.0,45.0,1\n",
+        "year,month,day,hour,minute,level\n,,,UTC+1,,m\n2024,3,1,1,30,0\n2024,3,1,14,45,1\n",
+        "year,month,day,hour (UTC+1),minute,level\n2024,3,1,1,30,0\n2024,3,1,14,45,1\n",
+        "note,time,level\nUTC+1,,m\na,2024-03-01 01:30,0\nb,2024-03-01 14:45,1\n",
+        "date (UTC+1),time,level\n2024-03-01,2024-03-01 01:30,0\n2024-03-01,2024-03-01 14:45,1\n"}) {
+    EXPECT_THAT(parse_utc_dates(text), ::testing::ElementsAre("2024-03-01 00:30", "2024-03-01 13:45")) << text;
+  }
+}
+
+TEST(Forcing, OneTitleOfTheNdbcImpliesNoUnitAndNoZone) {
+  const std::string text = "YEAR,MONTH,DAY,HOUR,TIDE,WSPD,WDIR\n2024,3,1,1,0,0,0\n2024,3,1,2,1.2,0,0\n";
+  EXPECT_EQ(parse_records(text).back().elevation, 1.2);
+  EXPECT_EQ(parse_utc_dates(text, "UTC+1")[0], "2024-03-01 00:00");
+}
+
 TEST(Forcing, NoteThatNamesAZoneInAnotherLanguageIsRefused) {
   const std::string table = "\ntime,level\n2024-01-01,0\n2024-01-02,1\n";
   for (const char* note :

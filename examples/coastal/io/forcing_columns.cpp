@@ -114,15 +114,44 @@ Column identify_column(const std::string& title) {
   return {title};
 }
 
-/// Finds the year, month and day, and the hour, minute and second that follow, by the titles `names`.
+/// Finds the year, month and day by the titles `names`, and with them the hour, minute and second. A title may have a
+/// zone in brackets.
 void identify_date_parts(const std::vector<std::string>& names, std::vector<Column>& columns) {
-  for (std::size_t first = 0; first < names.size(); ++first) {
-    std::size_t count = 0;
-    while (count < date_part_names.size() && first + count < names.size() &&
-           contains_word(date_part_names[count], normalize_name(names[first + count]))) {
-      ++count;
+  // These may also be measurements or elapsed times, so they must directly follow the next larger part.
+  constexpr std::string_view ambiguous_names = "mm h min hours mins minutes secs seconds";
+  const auto get_unit = [&](std::size_t index) { return strip_unit(names[index].substr(find_bracket(names[index]))); };
+  const auto get_name = [&](std::size_t index) {
+    const std::string unit_text = get_unit(index);
+    return unit_text.empty() || is_zone_name(unit_text) || is_date_part_name(unit_text)
+               ? normalize_name(names[index].substr(0, find_bracket(names[index])))
+               : "";
+  };
+  std::vector<std::size_t> indices;
+  for (const std::string_view part_names : date_part_names) {
+    const auto is_part = [&](std::size_t index) {
+      return index < names.size() && std::ranges::count(indices, index) == 0 &&
+             contains_word(part_names, get_name(index));
+    };
+    // In "dd mm yyyy", the month precedes the year.
+    const auto is_month_beside_day = [&](std::size_t index) {
+      return indices.size() == 1 &&
+             ((index != 0 && contains_word(date_part_names[2], get_name(index - 1))) ||
+              (index + 1 < names.size() && contains_word(date_part_names[2], get_name(index + 1))));
+    };
+    std::size_t index = indices.empty() ? 0 : indices.back() + 1;
+    if (!is_part(index)) {
+      for (index = 0; index < names.size(); ++index) {
+        if (is_part(index) && (!contains_word(ambiguous_names, get_name(index)) || is_month_beside_day(index))) break;
+      }
     }
-    for (std::size_t part = 0; count >= 3 && part < count; ++part) columns[first + part].quantity = date_part;
+    if (index == names.size()) break;
+    indices.push_back(index);
+  }
+  for (std::size_t part = 0; indices.size() >= 3 && part < indices.size(); ++part) {
+    Column& column = columns[indices[part]];
+    column.quantity = date_part;
+    column.part_index = part;
+    column.unit = is_date_part_name(get_unit(indices[part])) ? "" : get_unit(indices[part]);
   }
 }
 
@@ -147,6 +176,11 @@ Dimension get_dimension(Quantity quantity) {
   return quantity >= elevation ? Dimension::length : Dimension::time;
 }
 
+bool is_date_part_name(const std::string& text) {
+  const std::string name = normalize_name(text);
+  return std::ranges::any_of(date_part_names, [&](std::string_view names) { return contains_word(names, name); });
+}
+
 ColumnOverride parse_column_override(const std::string& text) {
   const std::size_t separator = text.rfind('=');
   if (separator == std::string::npos)
@@ -158,9 +192,7 @@ ColumnOverride parse_column_override(const std::string& text) {
   };
   if (result.title == "*" && result.replacement != "ignore") throw_error("the title * can only be ignored");
   const Column column = identify_column(result.replacement);
-  const bool is_date_part = std::ranges::any_of(
-      date_part_names, [&](std::string_view names) { return contains_word(names, result.replacement); });
-  if (column.quantity == unknown && !is_date_part)
+  if (column.quantity == unknown && !is_date_part_name(result.replacement))
     throw_error(fmt::format("unknown name {:?}; {}", result.replacement, expected_columns));
   if (column.quantity > time && (column.unit.empty() || !is_unit_of(column.quantity, column.unit))) {
     throw_error(

@@ -28,7 +28,7 @@ enum class Quantity {
   unused,  ///< Known to be no forcing, such as a quality flag or the air temperature.
   unit,
   time_zone,
-  date_part,  ///< The year, month, day, hour, minute and second, in consecutive columns.
+  date_part,  ///< The year, month, day, hour, minute or second.
   date,
   time,
   elevation,
@@ -51,6 +51,7 @@ struct Column {
   std::string name{};  ///< The name in `title`, normalized. Empty if an option or a provider's code gives the quantity.
   bool is_overridden = false;
   std::vector<Entry> entries{};
+  std::size_t part_index = 0;  ///< Of a Quantity::date_part: 0 for the year, and 5 for the second.
 };
 
 /// The value of --forcing-column.
@@ -63,6 +64,8 @@ ColumnOverride parse_column_override(const std::string& text);
 
 std::vector<Column> identify_columns(const std::vector<std::string>& titles,
                                      std::span<const ColumnOverride> overrides = {});
+/// Whether `text` names a part of a date, as "yr" and "Month" do.
+bool is_date_part_name(const std::string& text);
 /// Names the unknown columns `titles`, and the remedy.
 std::string describe_unknown_columns(const std::vector<std::string>& titles);
 /// Removes the brackets and the blanks around a unit, and a placeholder such as "-".

@@ -3,9 +3,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <map>
+#include <regex>
 #include <utility>
 
+#include "io/dates.hpp"
 #include "io/forcing_table.hpp"
 
 namespace coastal::io {
@@ -19,10 +22,21 @@ bool has_title(const ForcingTable& table, std::string_view title) {
 
 bool has_number(const Column& column) { return std::ranges::any_of(column.entries, is_number, &Entry::text); }
 
+/// Single titles of the NDBC also occur in other tables. A spreadsheet may have saved its file with another delimiter.
+bool has_ndbc_header(const ForcingTable& table) {
+  static const std::regex header_start("#?YY(YY)? MM DD hh (mm )?WD(IR)? WSPD (GST )?");
+  std::string titles;
+  for (const Column& column : table.columns) titles += column.title + ' ';
+  std::smatch match;
+  return std::regex_search(titles, match, header_start, std::regex_constants::match_continuous) &&
+         table.columns[0].quantity == date_part && (table.delimiter == ' ' || match[4].matched);
+}
+
 /// Times are UTC, and years before 1999 have two digits. Every station has a TIDE column, in feet, and few measure it.
 void apply_ndbc_conventions(ForcingTable& table) {
   Column& years = *table.find_column(date_part);
-  years.unit = "UTC";
+  const auto has_zone = [](const Column& column) { return column.quantity == date_part && !column.unit.empty(); };
+  if (std::ranges::none_of(table.columns, has_zone)) years.unit = "UTC";
   for (Entry& year : years.entries) year.text.insert(0, year.text.size() == 2 ? "19" : "");
   for (Column& column : table.columns) {
     if (column.title != "TIDE") continue;
@@ -72,18 +86,31 @@ void refuse_unknown_columns(const ForcingTable& table) {
   if (!titles.empty()) table.throw_error(table.header_line_number, "{}", describe_unknown_columns(titles));
 }
 
+/// A data frame of floats writes the year as 2024.0.
+std::string format_date_part(const std::string& text) {
+  const std::optional<double> number = parse_real(text);
+  const bool is_whole = number && *number == std::floor(*number) && std::abs(*number) < 1e4;
+  return is_whole && text.find_first_of(".eE") != std::string::npos ? fmt::format("{:02.0f}", *number) : text;
+}
+
 void join_date_parts(ForcingTable& table) {
-  Column* joined = table.find_column(date_part);
-  if (joined == nullptr) return;
+  std::vector<Column*> parts;
+  for (Column& column : table.columns) {
+    if (column.quantity == date_part) parts.push_back(&column);
+  }
+  if (parts.empty()) return;
+  std::ranges::sort(parts, {}, &Column::part_index);
   constexpr std::string_view separators = "-- ::";
-  joined->quantity = date;
-  std::size_t count = 0;
-  for (Column* part = nullptr; count < separators.size() && (part = table.find_column(date_part)) != nullptr; ++count) {
+  Column& joined = *parts.front();
+  joined.quantity = date;
+  for (Entry& entry : joined.entries) entry.text = format_date_part(entry.text);
+  for (Column* part : std::span(parts).subspan(1)) {
     for (std::size_t row = 0; row < part->entries.size(); ++row)
-      joined->entries[row].text += separators[count] + part->entries[row].text;
+      joined.entries[row].text += separators[part->part_index - 1] + format_date_part(part->entries[row].text);
+    if (part->unit != joined.unit) joined.unit = strip_unit(joined.unit + ' ' + part->unit);
     *part = {"", unused};
   }
-  for (Entry& entry : joined->entries) entry.text += count == 3 ? ":00" : "";
+  for (Entry& entry : joined.entries) entry.text += parts.size() == 4 ? ":00" : "";
 }
 
 void join_date_and_time(ForcingTable& table) {
@@ -106,7 +133,10 @@ void join_date_and_time(ForcingTable& table) {
         quote_text(times->title), quote_text(dates->title));
   }
   dates->quantity = unused;
-  if (times->entries[0].text.find(':') > 2) return;
+  if (times->entries[0].text.find(':') > 2) {
+    if (times->unit.empty() && is_zone_name(dates->unit)) times->unit = dates->unit;
+    return;
+  }
   for (std::size_t row = 0; row < times->entries.size(); ++row)
     times->entries[row].text.insert(0, dates->entries[row].text + ' ');
   if (dates->unit != times->unit) times->unit = strip_unit(dates->unit + ' ' + times->unit);
@@ -239,7 +269,7 @@ void remove_other_columns(ForcingTable& table) {
 }  // namespace
 
 void select_columns(ForcingTable& table) {
-  if (table.find_column(date_part) != nullptr && has_title(table, "WSPD")) apply_ndbc_conventions(table);
+  if (has_ndbc_header(table)) apply_ndbc_conventions(table);
   if (has_title(table, "agency_cd")) apply_usgs_conventions(table);
   if (const Column* levels = table.find_column(elevation); levels != nullptr && levels->title.starts_with("ASLV"))
     apply_bodc_conventions(table);

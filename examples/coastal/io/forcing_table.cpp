@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "io/dates.hpp"
+
 namespace coastal::io {
 namespace {
 
@@ -201,8 +203,12 @@ class TableReader {
     return has_unit;
   }
 
-  void assign_unit(Column& column, const std::string& text, std::size_t line_number) const {
-    if (text.empty() || column.quantity < date) return;
+  void assign_unit(Column& column, const std::string& text, std::size_t line_number) {
+    if (text.empty() || (column.quantity == date_part && is_date_part_name(text))) return;
+    if (column.quantity < date_part) {
+      if (is_complete_zone(text)) table_.notes.push_back({line_number, "time zone: " + text});
+      return;
+    }
     if (!column.unit.empty() && column.unit != text) {
       const std::optional<double> factor = find_unit_factor(get_dimension(column.quantity), text);
       if (!factor && column.is_overridden) return;
