@@ -10,6 +10,9 @@
 
 namespace coastal {
 
+/// In m/s. Below 99, which buoy records use as a fill value.
+inline constexpr double maximum_wind_speed = 95;
+
 /// The wind stress over the water's density is this times the wind.
 template <class T>
 T compute_stress_factor(T wind_x, T wind_y) {

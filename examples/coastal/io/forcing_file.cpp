@@ -10,6 +10,7 @@
 #include <numbers>
 #include <utility>
 
+#include "common/wind.hpp"
 #include "io/coops_units.hpp"
 #include "io/dates.hpp"
 #include "io/fill_values.hpp"
@@ -22,8 +23,6 @@ using enum Quantity;
 
 constexpr double maximum_time = 1e12;
 constexpr double maximum_elevation = 20;
-/// Below 99, which buoy records use as a fill value.
-constexpr double maximum_wind_speed = 95;
 constexpr double maximum_discharge = 5e5;
 constexpr double missing_value = std::numeric_limits<double>::quiet_NaN();
 

@@ -20,6 +20,13 @@ using reprise::Write;
 
 constexpr const char* eastward_name = "u10";
 constexpr const char* northward_name = "v10";
+/// An interval of longitudes that is so much wider than the adjacent ones lies outside the grid.
+constexpr double max_width_ratio = 4;
+
+/// Returns `value` within half a `period` of `reference`. A period of 0 leaves it unchanged.
+double unwrap_coordinate(double value, double reference, double period) {
+  return period != 0 ? value - period * std::round((value - reference) / period) : value;
+}
 
 /// How the coordinates of an axis, which are sorted for a search, lie in a record.
 struct WindAxis {
@@ -44,6 +51,13 @@ std::pair<std::int64_t, std::uint32_t> find_interval(std::span<const double> coo
                                  value, coordinates.front(), coordinates.back()));
   }
   const auto end = std::upper_bound(coordinates.begin() + 1, coordinates.end() - 1, shifted);
+  // A region across the ends of the axis, as of 355 to 10 degrees in sorted order, leaves one wide interval.
+  const double adjacent_width = std::max(end - coordinates.begin() > 1 ? end[-1] - end[-2] : 0,
+                                         coordinates.end() - end > 1 ? end[1] - end[0] : 0);
+  if (axis.period != 0 && adjacent_width != 0 && end[0] - end[-1] > max_width_ratio * adjacent_width) {
+    throw InputError(fmt::format("the mesh reaches the longitude {:.8g}, but --wind-field has none between {} and {}",
+                                 value, end[-1], end[0]));
+  }
   const double weight = (shifted - end[-1]) / (end[0] - end[-1]);
   return {end - coordinates.begin() - 1, static_cast<std::uint32_t>(std::lround(UINT16_MAX * weight))};
 }
@@ -59,11 +73,14 @@ std::vector<std::int64_t> locate_cells(Write<WindBlock> stencils, Read<Location>
   std::vector<std::int64_t> indices;
   for (std::size_t cell = 0; cell < stencils.size() * block_size; ++cell) {
     const FaceNodes& face = faces[std::min(cell, faces.size() - 1)];
-    const auto compute_mean = [&](const std::vector<double>& values) {
-      return (values[face[0]] + values[face[1]] + values[face[2]]) / 3;
+    const auto compute_mean = [&](const std::vector<double>& values, double period) {
+      const double first = values[face[0]];
+      return (first + unwrap_coordinate(values[face[1]], first, period) +
+              unwrap_coordinate(values[face[2]], first, period)) /
+             3;
     };
-    const auto [x, x_weight] = find_interval(x_coordinates, axes[0], compute_mean(merged.x));
-    const auto [y, y_weight] = find_interval(y_coordinates, axes[1], compute_mean(merged.y));
+    const auto [x, x_weight] = find_interval(x_coordinates, axes[0], compute_mean(merged.x, axes[0].period));
+    const auto [y, y_weight] = find_interval(y_coordinates, axes[1], compute_mean(merged.y, axes[1].period));
     const auto [entry, is_new] = first_corners.try_emplace({x, y}, indices.size());
     for (int corner = 0; corner < 4 && is_new; ++corner)
       indices.push_back(axes[0].get_offset(x + corner % 2) + axes[1].get_offset(y + corner / 2));
@@ -122,6 +139,10 @@ std::vector<double> sort_coordinates(const reprise::ForcingAxis& axis, bool is_g
     throw InputError(fmt::format(R"(--wind-field: "{}" has the units "{}", expected degrees)", axis.name, axis.units));
   const double factor = is_geographic ? 1 : get_unit_factor(Dimension::distance, axis.name, axis.units);
   for (double& coordinate : coordinates) coordinate *= factor;
+  // NCO cuts a region across the prime meridian as 355 to 359.5, and then 0 to 10.
+  const bool is_monotonic = std::ranges::is_sorted(coordinates) || std::ranges::is_sorted(coordinates, std::greater());
+  for (std::size_t index = 1; index < coordinates.size() && !is_monotonic; ++index)
+    coordinates[index] = unwrap_coordinate(coordinates[index], coordinates[index - 1], layout.period);
   layout.is_reversed = coordinates.size() > 1 && coordinates[1] < coordinates[0] ? 1 : 0;
   if (layout.is_reversed != 0) std::ranges::reverse(coordinates);
   if (coordinates.size() < 2 || std::ranges::adjacent_find(coordinates, std::not_fn(std::less())) != coordinates.end())
@@ -145,10 +166,18 @@ WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::str
   fields_.stencils = runtime.create_field<WindBlock>("wind_stencils", mesh.block_tiles);
   const reprise::ForcingDescription wind = runtime.describe_forcing(pattern_, eastward_name, options_);
   const reprise::ForcingDescription other = runtime.describe_forcing(pattern_, northward_name, options_);
-  if (wind.units != other.units ||
-      !std::ranges::equal(wind.axes, other.axes, {}, &reprise::ForcingAxis::name, &reprise::ForcingAxis::name))
-    throw InputError(
-        fmt::format("--wind-field: {} and {} differ in their units or dimensions", eastward_name, northward_name));
+  const auto is_same_axis = [](const reprise::ForcingAxis& left, const reprise::ForcingAxis& right) {
+    const auto is_same_coordinate = [](double first, double second) {
+      return static_cast<float>(first) == static_cast<float>(second);
+    };
+    return left.name == right.name && left.length == right.length &&
+           (left.length == 1 ||
+            (left.units == right.units && std::ranges::equal(left.coordinates, right.coordinates, is_same_coordinate)));
+  };
+  if (wind.units != other.units || !std::ranges::equal(wind.axes, other.axes, is_same_axis)) {
+    throw InputError(fmt::format("--wind-field: {} and {} differ in their units, dimensions or coordinates",
+                                 eastward_name, northward_name));
+  }
   fields_.unit_factor = get_unit_factor(Dimension::speed, eastward_name, wind.units);
   std::array<WindAxis, 2> axes{WindAxis{.period = mesh.is_geographic ? 360.0 : 0.0}, WindAxis{}};
   std::array<std::vector<double>, 2> coordinates;

@@ -1,5 +1,7 @@
 #include "solver/wind_stress.hpp"
 
+#include <fmt/format.h>
+
 #include "common/record_reader.hpp"
 #include "common/vectorize.hpp"
 
@@ -32,8 +34,19 @@ void apply_wind_stress(reprise::ReadWrite<Flow> flow, Read<Cell> cells, Read<Win
 }  // namespace
 
 void check_missing_wind(const TileWind& wind, std::span<const Flow> flow) {
+  const auto limit = static_cast<float>(maximum_wind_speed / wind.unit_factor);
+  const auto is_valid = [limit](float value) { return std::fabs(value) <= limit; };
+  if (std::ranges::all_of(wind.eastward, is_valid) && std::ranges::all_of(wind.northward, is_valid)) return;
+  for (const std::span<const float> component : {wind.eastward, wind.northward}) {
+    const auto value = std::ranges::find_if(component, [limit](float speed) { return std::fabs(speed) > limit; });
+    if (value == component.end()) continue;
+    throw InputError(
+        fmt::format("--wind-field has a speed of {0:.4g} m/s, outside the range -{1} to {1} m/s; if it marks missing "
+                    "values, declare "
+                    "it as the missing_value of its variable",
+                    *value * wind.unit_factor, maximum_wind_speed));
+  }
   const auto is_finite = [](double value) { return std::isfinite(value); };
-  if (std::ranges::all_of(wind.eastward, is_finite) && std::ranges::all_of(wind.northward, is_finite)) return;
   if (!std::ranges::all_of(flow, is_finite, &Flow::velocity_x))
     throw InputError("--wind-field has a missing value next to a wet cell");
 }

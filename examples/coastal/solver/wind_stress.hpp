@@ -68,7 +68,7 @@ inline void compute_wind_changes(const TileWind& wind, std::size_t block, const 
   compute_changes([&](std::size_t lane, std::size_t component) { return corners[component][lane].data(); });
 }
 
-/// Throws InputError if a missing value of `wind` has reached `flow`.
+/// Throws InputError if `wind` has an impossible speed, or a missing value that has reached `flow`.
 void check_missing_wind(const TileWind& wind, std::span<const Flow> flow);
 
 /// Applies the stress in a launch of its own, which costs a further pass over the flow.

@@ -100,14 +100,15 @@ std::unique_ptr<OpenedRun> opened_run;
 
 struct RunDescription {
   Progress progress;
-  std::uint64_t cell_count = 0;  ///< 0 for a Zarr store.
+  std::uint64_t cell_count = 0;  ///< 0 for a Zarr store or a NetCDF file.
   std::uint64_t needs_tracer_step = 0;
   std::uint64_t series_column_count = 0;
   std::uint64_t first_series_step = 0;
 };
 
 RunDescription describe_run(std::string_view path) {
-  if (std::filesystem::exists(std::filesystem::path(path) / ".zgroup")) return {};
+  const std::filesystem::path state(path);
+  if (exists(state / ".zgroup") || exists(state / "zarr.json") || is_regular_file(state)) return {};
   const std::scoped_lock lock(opened_run_mutex);
   try {
     opened_run = std::make_unique<OpenedRun>(path);
