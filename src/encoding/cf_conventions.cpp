@@ -60,6 +60,14 @@ void add_missing_value(Encoding& encoding, const std::string& data_type, const c
   }
 }
 
+/// Text may hold a number or a list.
+json parse_attribute(const Attributes::mapped_type& attribute) {
+  json value = std::visit([](const auto& content) { return json(content); }, attribute);
+  if (!value.is_string()) return value;
+  json parsed = json::parse(value.get<std::string>(), nullptr, false);
+  return parsed.is_discarded() ? value : parsed;
+}
+
 template <class T>
 double load_number(const char* bytes, bool is_big_endian) {
   std::array<char, sizeof(T)> copy{};
@@ -83,9 +91,8 @@ auto find_number_loader(const std::string& data_type) {
 
 double get_number_attribute(const Attributes& attributes, const char* name, double default_value) {
   if (!attributes.contains(name)) return default_value;
-  nlohmann::json value = std::visit([](const auto& content) { return nlohmann::json(content); }, attributes.at(name));
-  if (value.is_string()) value = nlohmann::json::parse(value.get<std::string>(), nullptr, false);
-  const nlohmann::json& number = value.is_array() && value.size() == 1 ? value.front() : value;
+  const json value = parse_attribute(attributes.at(name));
+  const json& number = value.is_array() && value.size() == 1 ? value.front() : value;
   return number.is_number() ? number.get<double>() : std::nan("");
 }
 
@@ -101,15 +108,53 @@ Packing parse_packing(std::string_view name, const std::string& data_type, const
   return packing;
 }
 
+Range parse_valid_range(std::string_view name, const std::string& data_type, const Attributes& attributes) {
+  const Packing packing = parse_packing(name, data_type, attributes);
+  const bool has_packed_integers = data_type[1] != 'f' && (packing.scale_factor != 1 || packing.add_offset != 0);
+  Range range;
+  for (const auto& [attribute, has_minimum, has_maximum] :
+       {std::tuple("valid_range", true, true), {"valid_min", true, false}, {"valid_max", false, true}}) {
+    if (!attributes.contains(attribute)) continue;
+    json limits = parse_attribute(attributes.at(attribute));
+    if (!limits.is_array()) limits = json::array({limits});
+    const auto is_number = [](const json& limit) { return encode_scalar("<f8", limit).has_value(); };
+    if (limits.size() != (has_minimum && has_maximum ? 2U : 1U) || !std::ranges::all_of(limits, is_number)) {
+      throw Error(fmt::format("the {} of \"{}\" is not {}", attribute, name,
+                              has_minimum && has_maximum ? "two numbers" : "one number"));
+    }
+    const auto convert_limit = [&](const json& limit) {
+      const double number = load_number<double>(encode_scalar("<f8", limit).value().data(), false);
+      if (data_type.ends_with("f4") && std::fabs(number) <= std::numeric_limits<float>::max())
+        return static_cast<double>(static_cast<float>(number));
+      // Classic NetCDF stores the limits of an _Unsigned variable with a sign, too.
+      const bool is_wrapped =
+          limit.is_number_integer() && number < 0 && data_type[1] == 'u' && attributes.contains("_Unsigned");
+      return is_wrapped ? number + std::ldexp(1.0, 8 * static_cast<int>(get_scalar_size(data_type))) : number;
+    };
+    Range stated;
+    if (has_minimum) stated.minimum = convert_limit(limits.front());
+    if (has_maximum) stated.maximum = convert_limit(limits.back());
+    if (has_packed_integers && !limits.front().is_number_integer()) {
+      for (double* limit : {&stated.minimum, &stated.maximum})
+        *limit = std::round((*limit - packing.add_offset) / packing.scale_factor);
+      if (packing.scale_factor < 0) std::swap(stated.minimum, stated.maximum);
+    }
+    range = {std::fmax(range.minimum, stated.minimum), std::fmin(range.maximum, stated.maximum)};
+    if (has_minimum && has_maximum) break;  // It takes precedence, as in netCDF4.
+  }
+  if (range.minimum > range.maximum) throw Error(fmt::format("the valid range of \"{}\" is empty", name));
+  return range;
+}
+
 void decode_numbers(std::string_view scalars, const Encoding& encoding, Packing packing, std::span<double> numbers) {
   const auto load = find_number_loader(encoding.decoded_type);
   const std::size_t size = get_scalar_size(encoding.decoded_type);
   for (std::size_t index = 0; index < numbers.size(); ++index) {
     const std::string_view scalar = scalars.substr(index * size, size);
-    numbers[index] =
-        std::ranges::count(encoding.missing_values, scalar) != 0
-            ? std::nan("")
-            : load(scalar.data(), encoding.decoded_type[0] == '>') * packing.scale_factor + packing.add_offset;
+    const double number = load(scalar.data(), encoding.decoded_type[0] == '>');
+    const bool is_missing = number < packing.valid_range.minimum || number > packing.valid_range.maximum ||
+                            std::ranges::count(encoding.missing_values, scalar) != 0;
+    numbers[index] = is_missing ? std::nan("") : number * packing.scale_factor + packing.add_offset;
   }
 }
 
@@ -151,6 +196,7 @@ void check_packing(std::string_view name, const Attributes& stored, const Attrib
       if (is_same) continue;
       throw Error(fmt::format("\"{}\" has no attribute {}, but the field has {}", name, attribute, expected));
     }
+    if (!declared.contains(attribute) && value == default_value) continue;
     if (declared.contains(attribute) && (is_same || stored.at(attribute) == declared.at(attribute))) continue;
     throw Error(fmt::format("\"{}\" holds packed values: it has the attribute {} = {}, and the field has not", name,
                             attribute, value));

@@ -2,6 +2,7 @@
 // to any file format. Failures are thrown as reprise::Error.
 #pragma once
 
+#include <limits>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
@@ -26,13 +27,22 @@ void replace_missing_values(std::span<char> scalars, std::span<const std::string
 /// Returns the number in the attribute `name`, which may be text or a list of one number, or NaN if it has none.
 double get_number_attribute(const Attributes& attributes, const char* name, double default_value);
 
+struct Range {
+  double minimum = -std::numeric_limits<double>::infinity();
+  double maximum = std::numeric_limits<double>::infinity();
+};
+
 struct Packing {
   double scale_factor = 1;
   double add_offset = 0;
+  Range valid_range{};  ///< Of the stored numbers. The others are missing.
 };
 
 /// Throws unless decode_numbers() accepts the `data_type` and the packing of the variable `name`.
 Packing parse_packing(std::string_view name, const std::string& data_type, const Attributes& attributes);
+/// Interprets valid_range, valid_min and valid_max for the variable `name`, whose Encoding::decoded_type is
+/// `data_type`. Real limits of packed integers refer to the unpacked values.
+Range parse_valid_range(std::string_view name, const std::string& data_type, const Attributes& attributes);
 /// Unpacks the stored `scalars`, of `encoding.decoded_type`, into as many `numbers`. Missing values become NaN.
 void decode_numbers(std::string_view scalars, const Encoding& encoding, Packing packing, std::span<double> numbers);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <regex>
 #include <tuple>
@@ -17,6 +18,7 @@ namespace {
 // The static tables of this file are never destroyed, because tasks may still run during exit().
 
 constexpr double seconds_per_day = 86400;
+constexpr double max_date_seconds = 1e13;
 
 struct Date {
   std::int64_t year = 1;
@@ -62,6 +64,11 @@ Date find_date(std::int64_t day, Calendar calendar) {
   return date;
 }
 
+bool is_valid_date(Date date, Calendar calendar) {
+  const Date found_date = find_date(count_days(date, calendar), calendar);
+  return found_date.month == date.month && found_date.day == date.day;
+}
+
 double parse_unit(const std::string& name, std::string_view units) {
   static const auto& lengths = *new std::map<std::string, double>{
       {"nanosecond", 1e-9}, {"microsecond", 1e-6}, {"millisecond", 1e-3}, {"second", 1}, {"sec", 1},     {"minute", 60},
@@ -93,9 +100,10 @@ bool have_same_days(Calendar left, Calendar right) {
 }
 
 TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(calendar) {
-  static const auto& pattern = *new std::regex(R"( *([a-z]+) +since +(\d{1,4})-(\d\d?)-(\d\d?))"
-                                               R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d{0,15}))?)?)?)?)"
-                                               R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
+  static const auto& pattern =
+      *new std::regex(R"( *([a-z]+) +since +(\d{1,4})-(\d\d?)-(\d\d?))"
+                      R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d{0,15}))?)?)?)?)"
+                      R"( *(?:z|utc|gmt|0?0(?::00)?|(?:utc|gmt)?([+-])(\d\d?)(?::?(\d\d))?)? *)");
   const std::string text = convert_to_lowercase(units);
   std::smatch match;
   if (text.size() > 100 || !std::regex_match(text, match, pattern))
@@ -106,9 +114,7 @@ TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(cale
   unit_seconds_ = parse_unit(match.str(1), units);
   const Date date{get_number(2), static_cast<int>(get_number(3)), static_cast<int>(get_number(4))};
   reference_day_ = count_days(date, calendar);
-  const Date found_date = find_date(reference_day_, calendar);
-  if (found_date.month != date.month || found_date.day != date.day || get_number(5) > 23 || get_number(6) > 59 ||
-      get_number(7) > 59)
+  if (!is_valid_date(date, calendar) || get_number(5) > 23 || get_number(6) > 59 || get_number(7) > 59)
     throw Error(fmt::format(R"(the time units "{}" have a date or a time that their calendar lacks)", units));
   const std::int64_t zone_minutes = (match.str(9) == "-" ? -1 : 1) * (60 * get_number(10) + get_number(11));
   reference_seconds_ = static_cast<double>(3600 * get_number(5) + 60 * (get_number(6) - zone_minutes) + get_number(7)) +
@@ -116,17 +122,29 @@ TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(cale
 }
 
 double TimeUnits::convert_time(double time, const TimeUnits& other) const {
-  const double offset = static_cast<double>(other.reference_day_ - reference_day_) * seconds_per_day +
-                        (other.reference_seconds_ - reference_seconds_);
   // The reciprocal of a part of a second is an integer, so a division by it is exact where a product would be rounded.
-  const double seconds =
-      other.unit_seconds_ < 1 ? time / std::round(1 / other.unit_seconds_) : time * other.unit_seconds_;
+  double seconds = other.unit_seconds_ < 1 ? time / std::round(1 / other.unit_seconds_) : time * other.unit_seconds_;
+  // Ten minutes are no exact number of days.
+  if (std::fabs(seconds - std::round(seconds)) <= std::fabs(seconds) * 2 * std::numeric_limits<double>::epsilon())
+    seconds = std::round(seconds);
+  std::int64_t day_offset = other.reference_day_ - reference_day_;
+  if (other.calendar_ != calendar_ && std::fabs(seconds) < max_date_seconds) {
+    const std::int64_t day =
+        other.reference_day_ +
+        static_cast<std::int64_t>(std::floor((seconds + other.reference_seconds_) / seconds_per_day));
+    const Date date = find_date(day, other.calendar_);
+    if (!is_valid_date(date, calendar_))
+      throw Error(fmt::format("the calendar of the model lacks its date {}", other.format_date(time)));
+    day_offset += count_days(date, calendar_) - day;
+  }
+  const double offset =
+      static_cast<double>(day_offset) * seconds_per_day + (other.reference_seconds_ - reference_seconds_);
   return (seconds + offset) / unit_seconds_;
 }
 
 std::string TimeUnits::format_date(double time) const {
   const double seconds = std::round(time * unit_seconds_ + reference_seconds_);
-  if (!(std::fabs(seconds) < 1e13)) return "no date";
+  if (!(std::fabs(seconds) < max_date_seconds)) return "no date";
   const auto whole_seconds = static_cast<std::int64_t>(seconds);
   const std::int64_t day = divide_rounding_down(whole_seconds, 86400);
   const std::int64_t rest = whole_seconds - day * 86400;

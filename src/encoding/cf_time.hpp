@@ -11,14 +11,15 @@ namespace reprise::cf {
 enum class Calendar : std::uint8_t { standard, proleptic_gregorian, julian, no_leap, all_leap, days_360 };
 
 Calendar parse_calendar(std::string_view name);
-/// Whether both calendars count the same days, although they may give them different dates.
+/// Whether both calendars have the same dates, apart from those of October 1582 and the leap days of centuries.
 bool have_same_days(Calendar left, Calendar right);
 
 class TimeUnits {
  public:
   TimeUnits(std::string_view units, Calendar calendar);
 
-  /// Returns the `time` of `other` in these units. The calendars must have the same days.
+  /// Returns the time in these units that has the date of the `time` of `other`. The calendars must have the same days.
+  /// Throws if this one lacks that date.
   [[nodiscard]] double convert_time(double time, const TimeUnits& other) const;
   /// Returns the date of `time`, as "2024-03-01T06:00:00".
   [[nodiscard]] std::string format_date(double time) const;

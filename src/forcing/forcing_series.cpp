@@ -98,7 +98,9 @@ ForcingSeries::ForcingSeries(SeriesName name) : name_(std::move(name)) {
 void ForcingSeries::add_file(const Path& path) {
   const zarr::Store store = zarr::parse_metadata(zarr::read_metadata(path, 0));
   const auto file = std::make_shared<SeriesFile>(describe_variable(path, store, name_.variable));
-  const zarr::Array& array = file->array;
+  zarr::Array& array = file->array;
+  file->packing.valid_range = cf::parse_valid_range(array.name, array.encoding.decoded_type, array.attributes);
+  if (array.has_default_fill_value) array.fill_value.clear();
   const auto describe_records = [](const zarr::Array& described) {
     return fmt::format("the shape ({}), the dimensions ({}) and the units \"{}\"",
                        fmt::join(std::span(described.shape).subspan(1), ", "), fmt::join(described.dimensions, ", "),

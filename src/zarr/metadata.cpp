@@ -179,6 +179,7 @@ std::size_t parse_lengths(const json& list, std::vector<std::size_t>& lengths) {
 void parse_fill_values(Array& array, const MetadataFiles& files, const json& fill_value, json attributes) {
   // zarr omits chunks of zeros from an array without a fill value.
   array.fill_value = encode_scalar(array.data_type, fill_value.is_null() ? json(0) : fill_value).value_or("");
+  array.has_default_fill_value = fill_value.is_null();
   if (array.fill_value.empty())
     array.unsupported_feature = fmt::format("the type {} and the fill_value {}", array.data_type, fill_value.dump());
   if (!files.contains(array.name + writer_suffix))
@@ -343,7 +344,9 @@ bool read_group_metadata(const Path& store, MetadataFiles& files) {
 
 void add_implicit_missing_values(Array& array) {
   if (!array.is_foreign) array.encoding = cf::parse_encoding(array.data_type, format_attributes(array.attributes));
-  if (!array.implicit_missing_value.empty()) array.encoding.missing_values.push_back(array.implicit_missing_value);
+  // With _Unsigned, NetCDF's default would be a number in the middle of the range.
+  if (!array.implicit_missing_value.empty() && (!array.is_foreign || array.encoding.decoded_type == array.data_type))
+    array.encoding.missing_values.push_back(array.implicit_missing_value);
 }
 
 std::optional<std::string> find_missing_marker(const Array& array) {

@@ -112,6 +112,11 @@ MetadataFiles read_netcdf_metadata(const Path& path) {
     attributes[dimensions_attribute] = array.at("dimensions");
     array.erase("attributes");
     array[extension_member] = {{"is_netcdf", true}};
+    // HDF5 would open the sources outside the file layer, and read a missing one as fill values.
+    if (array.at("is_virtual"))
+      array[extension_member]["unsupported_feature"] =
+          "its values in other files (copy it with nccopy): an HDF5 virtual data set";
+    array.erase("is_virtual");
     add_translated_array(name, std::move(array), attributes, files);
   }
   return files;

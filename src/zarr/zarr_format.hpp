@@ -63,6 +63,7 @@ struct Array {
   cf::Encoding encoding{};
   std::string compressor{};
   std::string fill_value{};  ///< The bytes of each scalar of a missing chunk, or empty if every chunk must exist.
+  bool has_default_fill_value = false;  ///< The metadata declare none, so `fill_value` is zero.
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};

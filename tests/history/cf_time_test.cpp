@@ -32,6 +32,26 @@ TEST(CfTimeTest, UnitsMayHaveAZoneAndAFraction) {
   EXPECT_EQ(model.convert_time(3.6e12, {"nanoseconds since 2024-03-01", Calendar::standard}), 3600);
 }
 
+TEST(CfTimeTest, ADateKeepsItsNameInAnotherCalendar) {
+  const TimeUnits model("hours since 2024-03-01", Calendar::proleptic_gregorian);
+  EXPECT_EQ(model.convert_time(6, {"hours since 2024-03-01", Calendar::julian}), 6);
+  EXPECT_EQ(model.convert_time(45351, {"days since 1900-01-01", Calendar::julian}), 0);
+  EXPECT_THROW(std::ignore = model.convert_time(59, {"days since 1900-01-01", Calendar::julian}), Error);
+}
+
+TEST(CfTimeTest, AZoneOfZeroNeedsNoSign) {
+  const TimeUnits model("hours since 1970-01-01", Calendar::standard);
+  EXPECT_EQ(model.convert_time(3600, {"seconds since 1970-01-01 00:00:00.0 0:00", Calendar::standard}), 1);
+  EXPECT_THROW(TimeUnits("seconds since 1970-01-01 00:00:00 6:00", Calendar::standard), Error);
+}
+
+TEST(CfTimeTest, AWholeSecondSurvivesTheRoundingOfDays) {
+  const TimeUnits model("seconds since 2024-03-01", Calendar::standard);
+  const TimeUnits file("days since 2000-01-01", Calendar::standard);
+  for (int minute = 0; minute < 1440; minute += 10)
+    EXPECT_EQ(model.convert_time((8826 * 1440 + minute) / 1440.0, file), 60 * minute);
+}
+
 TEST(CfTimeTest, RefusesWhatItDoesNotUnderstand) {
   for (const char* units : {"", "hours", "years since 2000-01-01", "days since 2000-13-01", "days since 1582-10-10",
                             "days since 2000-01-01 24:00", "days since 2000-01-01 00:00 EST", "days since 01/02/2000"})

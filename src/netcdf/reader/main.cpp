@@ -140,7 +140,10 @@ json describe_variables(int file) {
       dimensions.emplace_back(name.data());
     }
     const NumberType* number_type = find_number_type(type);
+    int storage = NC_CONTIGUOUS;
+    nc_inq_var_chunking(file, variable, &storage, nullptr);
     description = {{"dtype", number_type != nullptr ? number_type->data_type : "of text or of a user-defined type"},
+                   {"is_virtual", storage == NC_VIRTUAL || storage == NC_UNKNOWN_STORAGE},  // The latter in 4.9.0.
                    {"fill_value", number_type != nullptr ? number_type->default_fill_value : json()},
                    {"shape", shape},
                    {"chunks", choose_chunk_shape(file, variable, shape)},
