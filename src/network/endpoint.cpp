@@ -201,9 +201,16 @@ class Endpoint::State {
   static void enqueue_frame(Connection& connection, std::uint8_t type, Parts parts) {
     const std::size_t size = sizeof(FrameHeader) + PartReader(parts).get_size();
     if (connection.session) {
-      std::string bytes(size, '\0');
-      encode_frame(connection, type, parts, bytes);
-      connection.session->write(bytes);
+      std::array<char, TlsSession::max_record_bytes> record;
+      const FrameHeader header = connection.encoder.create_header(type, parts);
+      PartReader reader(parts);
+      connection.queue.reserve(size + size / 512 + 64);
+      for (std::size_t offset = header.get_bytes().copy(record.data(), sizeof header); offset + reader.get_size() > 0;
+           offset = 0) {
+        const std::size_t count = std::min(reader.get_size(), record.size() - offset);
+        reader.read({record.data() + offset, count});
+        connection.session->write({record.data(), offset + count});
+      }
     } else {
       encode_frame(connection, type, parts, connection.queue.reserve(size));
       connection.queue.commit(size);
@@ -296,11 +303,11 @@ class Endpoint::State {
     }
     if (connection == nullptr || !event.is_readable) return std::nullopt;
     if (!connection->is_open) return continue_handshake(*connection);
-    const IoResult result =
-        connection->session ? connection->session->read(connection->reader.prepare_buffer(TlsSession::max_record_bytes))
-                            : connection->socket->read(connection->reader.prepare_buffer());
-    if (result.error) return fail_connection(*connection, result.error.message(), result.error);
-    connection->reader.commit(result.byte_count);
+    connection->session->allow_socket_read();
+    for (IoResult result{1, {}}; result.byte_count > 0; connection->reader.commit(result.byte_count)) {
+      result = connection->session->read(connection->reader.prepare_buffer(TlsSession::max_record_bytes));
+      if (result.error) return fail_connection(*connection, result.error.message(), result.error);
+    }
     reading_connection_ = connection;
     return std::nullopt;
   }
@@ -345,7 +352,7 @@ class Endpoint::State {
     connection.reader = FrameReader(pool_, keys.receive_key);
     connection.peer_index = connection.session->get_peer_index();
     connection.is_open = true;
-    if (!options_.is_encrypted) connection.session.reset();
+    connection.session->enable_read_ahead();
     end_handshake(connection);
     for (const auto& [type, data] : std::exchange(connection.early_frames, {})) {
       enqueue_frame(connection, type, std::array{std::string_view(data)});

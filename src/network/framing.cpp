@@ -24,19 +24,6 @@ std::uint64_t hash_header(std::uint32_t size_and_type, std::uint64_t seed) {
   return XXH3_64bits_withSeed(&size_and_type, sizeof size_and_type, seed);
 }
 
-std::uint64_t hash_data(std::string_view data, std::uint64_t header_hash) {
-  return clear_upper_registers(XXH3_64bits_withSeed(data.data(), data.size(), header_hash));
-}
-
-std::uint64_t hash_parts(std::span<const std::string_view> parts, std::uint64_t header_hash) {
-  if (parts.size() == 1) return hash_data(parts.front(), header_hash);
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
-  if (!state) throw std::bad_alloc();
-  XXH3_64bits_reset_withSeed(state.get(), header_hash);
-  for (const std::string_view part : parts) XXH3_64bits_update(state.get(), part.data(), part.size());
-  return clear_upper_registers(XXH3_64bits_digest(state.get()));
-}
-
 }  // namespace
 
 void check_frame_size(std::size_t size) {
@@ -49,13 +36,15 @@ FrameHeader FrameEncoder::create_header(std::uint8_t type, std::span<const std::
   const auto size_and_type = static_cast<std::uint32_t>(PartReader(parts).get_size()) | std::uint32_t{type}
                                                                                             << type_shift;
   const std::uint64_t header_hash = hash_header(size_and_type, seed_++);
-  return {size_and_type, static_cast<std::uint32_t>(header_hash), hash_parts(parts, header_hash)};
+  return {size_and_type, static_cast<std::uint32_t>(header_hash), 0};
 }
 
 std::span<char> FrameReader::prepare_buffer(std::size_t min_size) {
   // A read stops at the end of a large frame, so that the next one starts in an empty buffer and is not moved.
   const bool is_large = incomplete_frame_bytes_ > read_ahead_bytes;
-  return bytes_.reserve(std::max(min_size, is_large ? incomplete_frame_bytes_ - bytes_.get_size() : read_ahead_bytes));
+  return bytes_.reserve(std::max(min_size, is_large && incomplete_frame_bytes_ > bytes_.get_size()
+                                               ? incomplete_frame_bytes_ - bytes_.get_size()
+                                               : read_ahead_bytes));
 }
 
 std::optional<Frame> FrameReader::pop_frame() {
@@ -75,8 +64,6 @@ std::optional<Frame> FrameReader::pop_frame() {
     error_ = fmt::format("the peer sent a frame of more than {} bytes", max_frame_bytes);
   } else if (data.size() < size) {
     incomplete_frame_bytes_ = sizeof header + size;
-  } else if (hash_data(data, header_hash) != header.data_checksum) {
-    error_ = fmt::format("checksum mismatch in a frame of {} bytes", size);
   } else {
     ++seed_;
     incomplete_frame_bytes_ = 0;

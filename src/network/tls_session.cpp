@@ -43,6 +43,11 @@ struct TlsSession::Callbacks {
     TlsSession& session = get_session(stream);
     BIO_clear_retry_flags(stream);
     if (session.stage_ != Stage::open && session.read_byte_count_ + size > max_handshake_bytes) return 0;
+    if (session.remaining_read_count_ == 0) {
+      BIO_set_retry_read(stream);
+      return 0;
+    }
+    --session.remaining_read_count_;
     const IoResult result = session.socket_.read({buffer, size});
     session.socket_error_ = result.error;
     session.read_byte_count_ += * byte_count = result.byte_count;
@@ -179,6 +184,11 @@ ChecksumKeys TlsSession::export_checksum_keys() {
                                         label.data(), label.size(), nullptr, 0, 0) == 1,
              "SSL_export_keying_material");
   return role_ == Role::client ? ChecksumKeys{keys[0], keys[1]} : ChecksumKeys{keys[1], keys[0]};
+}
+
+void TlsSession::enable_read_ahead() {
+  SSL_set_read_ahead(connection_.get(), 1);
+  SSL_set_default_read_buffer_len(connection_.get(), std::size_t{120} << 10);
 }
 
 IoResult TlsSession::read(std::span<char> buffer) {

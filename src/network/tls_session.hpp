@@ -47,6 +47,8 @@ class TlsSession {
   /// Decrypts one record. `buffer` has at least max_record_bytes. A corrupt record is std::errc::bad_message.
   IoResult read(std::span<char> buffer);
   void write(std::string_view bytes);
+  void enable_read_ahead();
+  void allow_socket_read() { remaining_read_count_ = 1; }
 
  private:
   struct Callbacks;
@@ -66,6 +68,7 @@ class TlsSession {
   std::uint32_t expected_server_index_;
   std::uint32_t peer_index_ = any_node;
   std::size_t read_byte_count_ = 0;
+  std::size_t remaining_read_count_ = SIZE_MAX;
   std::error_code socket_error_;
 };
 
