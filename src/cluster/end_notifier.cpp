@@ -26,7 +26,7 @@ void notify_silent_nodes(Platform& platform, const AgentConfig& config, const En
   // A refusal means that their agents have exited. Any other machine may be booting, and about to start its agent.
   std::set<NodeId> running_machines = pending_nodes;
   while (!pending_nodes.empty() && clock.get_time() < end_time && !is_obsolete()) {
-    Endpoint endpoint(platform, credentials, nullptr, {.is_encrypted = true});
+    Endpoint endpoint(platform, credentials);
     std::map<ConnectionId, NodeId> nodes;
     for (const NodeId node : pending_nodes) {
       const ConnectionId connection = endpoint.connect(addresses.get_address(node, Service::agent), node);

@@ -23,7 +23,7 @@ struct ContactReply {
 
 ContactReply send_join_request(Platform& platform, const std::string& secret, const Address& contact,
                                const MembershipRequest& request, Duration timeout) {
-  Endpoint endpoint(platform, {secret, "", "agent", 0, joining_node}, nullptr, {.is_encrypted = true});
+  Endpoint endpoint(platform, {secret, "", "agent", 0, joining_node});
   endpoint.send(endpoint.connect(contact), encode(Message(request)));
   std::string error = "it does not answer";
   Clock& clock = platform.get_clock();

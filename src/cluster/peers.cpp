@@ -25,8 +25,7 @@ Credentials create_credentials(const AgentConfig& config) {
 
 Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
     : config_(config),
-      endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent)),
-                {.is_encrypted = true}) {}
+      endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent))) {}
 
 void Peers::send(NodeId peer, const Message& message) { send(std::vector{peer}, message); }
 

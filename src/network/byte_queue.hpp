@@ -37,9 +37,6 @@ class PartReader {
   void read(std::span<char> buffer) {
     while (!buffer.empty()) buffer = buffer.subspan(take_bytes(buffer.size()).copy(buffer.data(), buffer.size()));
   }
-  void skip(std::size_t size) {
-    while (size > 0) size -= take_bytes(size).size();
-  }
 
  private:
   std::string_view take_bytes(std::size_t max_size) {
@@ -72,6 +69,7 @@ class ByteQueue {
   void consume(std::size_t size) { start_ += size; }
   void release_if_empty();
   [[nodiscard]] std::string_view get_bytes() const { return {buffer_.bytes.get() + start_, get_size()}; }
+  [[nodiscard]] std::span<char> get_mutable_bytes() { return {buffer_.bytes.get() + start_, get_size()}; }
   [[nodiscard]] std::size_t get_size() const { return end_ - start_; }
 
  private:

@@ -20,13 +20,11 @@ using Kind = ConnectionEvent::Kind;
 constexpr std::uint64_t listener_key = 0;
 constexpr std::uint64_t wake_source_key = std::uint64_t{1} << 62;
 constexpr int max_accepts_per_event = 64;
-/// Up to this size, one copy costs less than hashing and sending the parts of a frame separately.
-constexpr std::size_t max_copied_frame_bytes = 4000;
 
 using Parts = std::span<const std::string_view>;
 
 struct Connection {
-  explicit Connection(QueueBufferPool& pool) : reader(pool), queue(pool) {}
+  explicit Connection(QueueBufferPool& pool) : queue(pool) {}
   [[nodiscard]] std::size_t get_queued_bytes() const { return is_open ? queue.get_size() : early_frame_bytes; }
 
   ConnectionId id = 0;
@@ -34,13 +32,13 @@ struct Connection {
   std::uint32_t peer_index = any_node;
   Duration deadline{};
   bool is_incoming = false;
-  bool is_open = false;           ///< The peer is authenticated.
-  bool has_write_failed = false;  ///< The frames that arrived before the failure are still delivered.
-  FrameEncoder encoder;
-  FrameReader reader;
+  bool is_open = false;                 ///< The peer is authenticated.
+  bool has_write_failed = false;        ///< The frames that arrived before the failure are still delivered.
+  std::unique_ptr<FrameCipher> cipher;  ///< Of sent frames. This and `reader` exist once the connection is open.
+  std::unique_ptr<FrameReader> reader;
   ByteQueue queue;
-  std::unique_ptr<TlsSession> session;  ///< Ends with the handshake, unless the endpoint is encrypted.
-  std::vector<std::pair<std::uint8_t, std::string>> early_frames;  ///< Sent before the checksum key was known.
+  std::unique_ptr<TlsSession> session;                             ///< Ends with the handshake.
+  std::vector<std::pair<std::uint8_t, std::string>> early_frames;  ///< Sent before the key was known.
   std::size_t early_frame_bytes = 0;
   std::string close_reason;
 };
@@ -76,11 +74,12 @@ class Endpoint::State {
     if (!connection->is_open) {
       reader.read(connection->early_frames.emplace_back(type, std::string(size, '\0')).second);
       connection->early_frame_bytes += sizeof(FrameHeader) + size;
-    } else if (previous_bytes > 0) {
-      enqueue_frame(*connection, type, parts);
     } else {
-      write_frame(*connection, type, parts);
-      if (connection->queue.get_size() > 0) poller_->set_write_interest(*connection->socket, id, true);
+      append_frame(*connection->cipher, type, parts, connection->queue);
+      if (previous_bytes == 0) {
+        std::ignore = write_queue(*connection);  // It records an error in `has_write_failed`.
+        if (connection->queue.get_size() > 0) poller_->set_write_interest(*connection->socket, id, true);
+      }
     }
     queued_bytes_ += connection->get_queued_bytes() - previous_bytes;
   }
@@ -191,52 +190,6 @@ class Endpoint::State {
     unauthenticated_ids_.erase(connection.id);
   }
 
-  /// Writes the frame with its header to `buffer`, which has exactly that size.
-  static void encode_frame(Connection& connection, std::uint8_t type, Parts parts, std::span<char> buffer) {
-    const std::span<char> data = buffer.subspan(sizeof(FrameHeader));
-    PartReader(parts).read(data);
-    connection.encoder.create_header({type, {data.data(), data.size()}}).get_bytes().copy(buffer.data(), buffer.size());
-  }
-
-  static void enqueue_frame(Connection& connection, std::uint8_t type, Parts parts) {
-    const std::size_t size = sizeof(FrameHeader) + PartReader(parts).get_size();
-    if (connection.session) {
-      std::array<char, TlsSession::max_record_bytes> record;
-      const FrameHeader header = connection.encoder.create_header(type, parts);
-      PartReader reader(parts);
-      connection.queue.reserve(size + size / 512 + 64);
-      for (std::size_t offset = header.get_bytes().copy(record.data(), sizeof header); offset + reader.get_size() > 0;
-           offset = 0) {
-        const std::size_t count = std::min(reader.get_size(), record.size() - offset);
-        reader.read({record.data() + offset, count});
-        connection.session->write({record.data(), offset + count});
-      }
-    } else {
-      encode_frame(connection, type, parts, connection.queue.reserve(size));
-      connection.queue.commit(size);
-    }
-  }
-
-  /// Requires an empty queue, and leaves there what the socket does not accept.
-  void write_frame(Connection& connection, std::uint8_t type, Parts parts) {
-    if (connection.session || PartReader(parts).get_size() <= max_copied_frame_bytes) {
-      enqueue_frame(connection, type, parts);
-      std::ignore = write_queue(connection);  // It records an error in `has_write_failed`.
-      return;
-    }
-    const FrameHeader header = connection.encoder.create_header(type, parts);
-    parts_.assign(1, header.get_bytes());
-    parts_.insert(parts_.end(), parts.begin(), parts.end());
-    const IoResult result = connection.socket->write_parts(parts_);
-    connection.has_write_failed = static_cast<bool>(result.error);
-    PartReader remainder(parts_);
-    remainder.skip(result.byte_count);
-    if (const std::size_t size = remainder.get_size(); size > 0 && !result.error) {
-      remainder.read(connection.queue.reserve(size));
-      connection.queue.commit(size);
-    }
-  }
-
   /// An error discards the queue.
   static std::error_code write_queue(Connection& connection) {
     const IoResult result = connection.socket->write(connection.queue.get_bytes());
@@ -278,12 +231,12 @@ class Endpoint::State {
   std::optional<ConnectionEvent> pop_frame() {
     if (reading_connection_ == nullptr) return std::nullopt;
     Connection& connection = *reading_connection_;
-    if (const auto frame = connection.reader.pop_frame()) {
+    if (const auto frame = connection.reader->pop_frame()) {
       return ConnectionEvent{Kind::frame, connection.id, connection.peer_index, frame->data, frame->type};
     }
     reading_connection_ = nullptr;
-    if (connection.reader.get_error().empty()) return std::nullopt;
-    return fail_connection(connection, connection.reader.get_error());
+    if (connection.reader->get_error().empty()) return std::nullopt;
+    return fail_connection(connection, connection.reader->get_error());
   }
 
   std::optional<ConnectionEvent> serve_ready_socket() {
@@ -303,11 +256,9 @@ class Endpoint::State {
     }
     if (connection == nullptr || !event.is_readable) return std::nullopt;
     if (!connection->is_open) return continue_handshake(*connection);
-    connection->session->allow_socket_read();
-    for (IoResult result{1, {}}; result.byte_count > 0; connection->reader.commit(result.byte_count)) {
-      result = connection->session->read(connection->reader.prepare_buffer(TlsSession::max_record_bytes));
-      if (result.error) return fail_connection(*connection, result.error.message(), result.error);
-    }
+    const IoResult result = connection->socket->read(connection->reader->prepare_buffer());
+    if (result.error) return fail_connection(*connection, result.error.message(), result.error);
+    connection->reader->commit(result.byte_count);
     reading_connection_ = connection;
     return std::nullopt;
   }
@@ -347,15 +298,15 @@ class Endpoint::State {
   }
 
   ConnectionEvent open_connection(Connection& connection) {
-    const ChecksumKeys keys = connection.session->export_checksum_keys();
-    connection.encoder = FrameEncoder(keys.send_key);
-    connection.reader = FrameReader(pool_, keys.receive_key);
+    const FrameKeys keys = connection.session->export_frame_keys();
+    connection.cipher = std::make_unique<FrameCipher>(keys.send_key);
+    connection.reader = std::make_unique<FrameReader>(pool_, keys.receive_key);
     connection.peer_index = connection.session->get_peer_index();
     connection.is_open = true;
-    connection.session->enable_read_ahead();
+    connection.session.reset();
     end_handshake(connection);
     for (const auto& [type, data] : std::exchange(connection.early_frames, {})) {
-      enqueue_frame(connection, type, std::array{std::string_view(data)});
+      append_frame(*connection.cipher, type, std::array{std::string_view(data)}, connection.queue);
     }
     queued_bytes_ += connection.queue.get_size() - connection.early_frame_bytes;
     if (connection.queue.get_size() > 0) poller_->set_write_interest(*connection.socket, connection.id, true);
@@ -376,7 +327,6 @@ class Endpoint::State {
   std::set<std::pair<Duration, ConnectionId>> deadlines_;
   std::set<ConnectionId> unauthenticated_ids_;  ///< Incoming connections only.
   std::size_t queued_bytes_ = 0;
-  std::vector<std::string_view> parts_;  ///< Reused by write_frame().
 
   std::deque<Poller::Event> ready_sockets_;
   Connection* reading_connection_ = nullptr;  ///< The only connection that may hold complete frames.

@@ -32,17 +32,14 @@ struct ConnectionEvent {
 };
 
 struct EndpointOptions {
-  /// Frames travel in TLS records. Otherwise TLS only authenticates the peers and yields the keys of the checksums.
-  /// Both ends must agree.
-  bool is_encrypted = false;
   Duration handshake_timeout = std::chrono::seconds(30);     ///< From connect or accept until the TLS handshake ends.
   Duration confirmation_timeout = std::chrono::seconds(30);  ///< From then until a client has the server's index.
   std::size_t max_unauthenticated_connections = 1024;        ///< Incoming ones. A further one evicts the oldest.
 };
 
-/// A set of authenticated connections that carry frames of at most max_frame_bytes, as a client, a server or both.
-/// All progress happens inside its calls, so its owner must keep calling receive(). It does not detect a silent peer.
-/// A corrupt frame is never delivered, and closes its connection. Only wake() is thread-safe.
+/// A set of authenticated, encrypted connections that carry frames of at most max_frame_bytes, as a client, a server or
+/// both. All progress happens inside its calls, so its owner must keep calling receive(). It does not detect a silent
+/// peer. A corrupt frame is never delivered, and closes its connection. Only wake() is thread-safe.
 class Endpoint {
  public:
   /// Accepts connections from `listener`, unless that is null.
@@ -57,7 +54,7 @@ class Endpoint {
   void send(ConnectionId connection, std::string_view frame, std::uint8_t frame_type = 0) {
     send_parts(connection, {&frame, 1}, frame_type);
   }
-  /// Sends the concatenation of `parts` as one frame. Large parts are copied only if the socket is full.
+  /// Sends the concatenation of `parts` as one frame.
   void send_parts(ConnectionId connection, std::span<const std::string_view> parts, std::uint8_t frame_type = 0);
   /// Discards the send queue of `connection` and its undelivered events. No `closed` event follows.
   void close(ConnectionId connection);

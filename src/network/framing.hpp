@@ -1,4 +1,4 @@
-// Frames with keyed checksums in a byte stream. docs/network.md describes the format.
+// Encrypted and authenticated frames in a byte stream. docs/network.md describes the format.
 #pragma once
 
 #include <cstddef>
@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "network/byte_queue.hpp"
+#include "network/frame_cipher.hpp"
 
 namespace reprise {
 
@@ -19,37 +20,25 @@ struct Frame {
 
 struct FrameHeader {
   std::uint32_t size_and_type = 0;  ///< The size of the data in the low 24 bits.
-  /// Covers `size_and_type`, so that a reader never waits for the bytes that a corrupt size announces.
-  std::uint32_t header_checksum = 0;
-  std::uint64_t data_checksum = 0;
-
-  [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+  /// The complement, so that a reader never waits for the bytes that a corrupt size announces.
+  std::uint32_t inverted_size_and_type = 0;
+  FrameTag tag{};
 };
 
 /// Throws std::length_error if `size` exceeds max_frame_bytes.
 void check_frame_size(std::size_t size);
 
-/// Creates the headers of one direction of a connection. Each checksum depends on `key` and the frame's sequence
-/// number.
-class FrameEncoder {
- public:
-  explicit FrameEncoder(std::uint64_t key = 0) : seed_(key) {}
-  FrameHeader create_header(Frame frame) { return create_header(frame.type, {&frame.data, 1}); }
-  /// The data is the concatenation of `parts`.
-  FrameHeader create_header(std::uint8_t type, std::span<const std::string_view> parts);
+/// Appends the concatenation of `parts` to `output` as the next frame of `cipher`.
+void append_frame(FrameCipher& cipher, std::uint8_t type, std::span<const std::string_view> parts, ByteQueue& output);
 
- private:
-  std::uint64_t seed_;  ///< The key plus the number of earlier frames.
-};
-
-/// Reassembles and verifies frames. It holds a buffer only while it has undelivered bytes.
+/// Reassembles, verifies and decrypts frames. It holds a buffer only while it has undelivered bytes.
 class FrameReader {
  public:
-  explicit FrameReader(QueueBufferPool& pool, std::uint64_t key = 0) : bytes_(pool), seed_(key) {}
+  FrameReader(QueueBufferPool& pool, const FrameKey& key) : bytes_(pool), cipher_(key) {}
 
-  /// Returns at least `min_size` bytes of space, and invalidates earlier frames. Requires that pop_frame() has returned
+  /// Returns space for the next read, and invalidates earlier frames. Requires that pop_frame() has returned
   /// nothing, without an error.
-  std::span<char> prepare_buffer(std::size_t min_size = 1);
+  std::span<char> prepare_buffer();
   void commit(std::size_t byte_count) { bytes_.commit(byte_count); }
   /// Returns nothing, and invalidates earlier frames, if the next frame is incomplete or invalid.
   std::optional<Frame> pop_frame();
@@ -58,7 +47,7 @@ class FrameReader {
 
  private:
   ByteQueue bytes_;
-  std::uint64_t seed_;
+  FrameCipher cipher_;
   std::size_t incomplete_frame_bytes_ = 0;  ///< The size of the first frame with its header, or 0 if it is unknown.
   std::string error_;
 };

@@ -7,7 +7,8 @@
 
 #include <cinttypes>
 #include <cstdio>
-#include <stdexcept>
+
+#include "network/openssl_error.hpp"
 
 namespace reprise {
 namespace {
@@ -17,16 +18,9 @@ constexpr std::size_t max_handshake_bytes = 4096;
 /// The record header, a node index, the content type and the authentication tag.
 constexpr std::size_t confirmation_record_bytes = 5 + sizeof(std::uint32_t) + 1 + 16;
 
-void check_call(bool is_successful, const char* operation) {
-  if (is_successful) return;
-  std::array<char, 256> reason{};
-  ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
-  throw std::runtime_error(fmt::format("{} failed: {}", operation, reason.data()));
-}
-
-/// Writes the pre-shared key to `key`, and returns its size or 0.
+/// Writes the pre-shared key to `key`, and returns its size or 0. The label starts with the version of the protocols.
 unsigned derive_key(const Credentials& credentials, unsigned char* key) {
-  const std::string label = fmt::format("reprise2 {},{},{}{}", credentials.epoch, credentials.run_id.size(),
+  const std::string label = fmt::format("reprise3 {},{},{}{}", credentials.epoch, credentials.run_id.size(),
                                         credentials.run_id, credentials.purpose);
   unsigned size = 0;
   HMAC(EVP_sha256(), credentials.secret.data(), static_cast<int>(credentials.secret.size()),
@@ -43,11 +37,6 @@ struct TlsSession::Callbacks {
     TlsSession& session = get_session(stream);
     BIO_clear_retry_flags(stream);
     if (session.stage_ != Stage::open && session.read_byte_count_ + size > max_handshake_bytes) return 0;
-    if (session.remaining_read_count_ == 0) {
-      BIO_set_retry_read(stream);
-      return 0;
-    }
-    --session.remaining_read_count_;
     const IoResult result = session.socket_.read({buffer, size});
     session.socket_error_ = result.error;
     session.read_byte_count_ += * byte_count = result.byte_count;
@@ -86,11 +75,11 @@ struct TlsSession::Callbacks {
     // Background threads may use their sessions while the program's thread runs the exit handlers.
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
     SSL_CTX* context = SSL_CTX_new(TLS_method());
-    check_call(context != nullptr, "SSL_CTX_new");
+    check_openssl_call(context != nullptr, "SSL_CTX_new");
     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-    check_call(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "SSL_CTX_set_ciphersuites");
+    check_openssl_call(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "SSL_CTX_set_ciphersuites");
     // The default group depends on the machine. With P-384, a handshake costs 10 times as much. FIPS has no X25519.
-    check_call(
+    check_openssl_call(
         SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 || SSL_CTX_set1_groups_list(context, "P-256") == 1,
         "SSL_CTX_set1_groups_list");
     SSL_CTX_set_psk_client_callback(context, get_client_key);
@@ -105,7 +94,7 @@ struct TlsSession::Callbacks {
 
   static BIO_METHOD* create_stream_method() {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "reprise socket");
-    check_call(method != nullptr, "BIO_meth_new");
+    check_openssl_call(method != nullptr, "BIO_meth_new");
     BIO_meth_set_read_ex(method, read_socket);
     BIO_meth_set_write_ex(method, append_output);
     BIO_meth_set_ctrl(method, control_stream);
@@ -126,9 +115,9 @@ void TlsSession::create_connection() {
   static SSL_CTX* const context = Callbacks::create_context();
   static BIO_METHOD* const stream_method = Callbacks::create_stream_method();
   connection_.reset(SSL_new(context));
-  check_call(connection_ != nullptr, "SSL_new");
+  check_openssl_call(connection_ != nullptr, "SSL_new");
   BIO* stream = BIO_new(stream_method);
-  check_call(stream != nullptr, "BIO_new");
+  check_openssl_call(stream != nullptr, "BIO_new");
   BIO_set_data(stream, this);
   BIO_set_init(stream, 1);
   SSL_set_bio(connection_.get(), stream, stream);
@@ -146,8 +135,8 @@ std::string TlsSession::continue_handshake() {
   if (is_failure(result)) {
     if (socket_error_) return socket_error_.message();
     // A client that has read nothing has failed by itself, and would do so again.
-    check_call(role_ == Role::server || read_byte_count_ != 0,
-               "starting TLS 1.3 with this machine's OpenSSL configuration");
+    check_openssl_call(role_ == Role::server || read_byte_count_ != 0,
+                       "starting TLS 1.3 with this machine's OpenSSL configuration");
     return "authentication failed: the peer has another secret, run id, purpose, epoch or version";
   }
   if (result != 1) return "";
@@ -177,18 +166,13 @@ std::string TlsSession::receive_confirmation() {
   return "";
 }
 
-ChecksumKeys TlsSession::export_checksum_keys() {
-  constexpr std::string_view label = "EXPERIMENTAL reprise frame checksums";
-  std::array<std::uint64_t, 2> keys{};
-  check_call(SSL_export_keying_material(connection_.get(), reinterpret_cast<unsigned char*>(keys.data()), sizeof keys,
-                                        label.data(), label.size(), nullptr, 0, 0) == 1,
-             "SSL_export_keying_material");
-  return role_ == Role::client ? ChecksumKeys{keys[0], keys[1]} : ChecksumKeys{keys[1], keys[0]};
-}
-
-void TlsSession::enable_read_ahead() {
-  SSL_set_read_ahead(connection_.get(), 1);
-  SSL_set_default_read_buffer_len(connection_.get(), std::size_t{120} << 10);
+FrameKeys TlsSession::export_frame_keys() {
+  constexpr std::string_view label = "EXPERIMENTAL reprise frame keys";
+  std::array<FrameKey, 2> keys{};
+  check_openssl_call(SSL_export_keying_material(connection_.get(), reinterpret_cast<unsigned char*>(keys.data()),
+                                                sizeof keys, label.data(), label.size(), nullptr, 0, 0) == 1,
+                     "SSL_export_keying_material");
+  return role_ == Role::client ? FrameKeys{keys[0], keys[1]} : FrameKeys{keys[1], keys[0]};
 }
 
 IoResult TlsSession::read(std::span<char> buffer) {
@@ -201,7 +185,7 @@ IoResult TlsSession::read(std::span<char> buffer) {
 void TlsSession::write(std::string_view bytes) {
   std::size_t byte_count = 0;
   ERR_clear_error();
-  check_call(SSL_write_ex(connection_.get(), bytes.data(), bytes.size(), &byte_count) == 1, "SSL_write_ex");
+  check_openssl_call(SSL_write_ex(connection_.get(), bytes.data(), bytes.size(), &byte_count) == 1, "SSL_write_ex");
 }
 
 bool TlsSession::is_failure(int result) {

@@ -6,16 +6,17 @@
 
 #include "network/byte_queue.hpp"
 #include "network/credentials.hpp"
+#include "network/frame_cipher.hpp"
 #include "platform/network.hpp"
 
 struct ssl_st;
 
 namespace reprise {
 
-/// The keys of the frame checksums of one connection, as one end sees them.
-struct ChecksumKeys {
-  std::uint64_t send_key = 0;
-  std::uint64_t receive_key = 0;
+/// The keys of the frames of one connection, as one end sees them.
+struct FrameKeys {
+  FrameKey send_key{};
+  FrameKey receive_key{};
 };
 
 /// One end of a TLS 1.3 connection, whose pre-shared key is derived from the credentials.
@@ -43,12 +44,10 @@ class TlsSession {
   // These require Stage::open.
 
   [[nodiscard]] std::uint32_t get_peer_index() const { return peer_index_; }
-  ChecksumKeys export_checksum_keys();
+  FrameKeys export_frame_keys();
   /// Decrypts one record. `buffer` has at least max_record_bytes. A corrupt record is std::errc::bad_message.
   IoResult read(std::span<char> buffer);
   void write(std::string_view bytes);
-  void enable_read_ahead();
-  void allow_socket_read() { remaining_read_count_ = 1; }
 
  private:
   struct Callbacks;
@@ -68,7 +67,6 @@ class TlsSession {
   std::uint32_t expected_server_index_;
   std::uint32_t peer_index_ = any_node;
   std::size_t read_byte_count_ = 0;
-  std::size_t remaining_read_count_ = SIZE_MAX;
   std::error_code socket_error_;
 };
 

@@ -40,9 +40,8 @@ class Pollable {
 class Socket : public Pollable {
  public:
   virtual IoResult read(std::span<char> buffer) = 0;
-  /// Writes a prefix of the concatenation of `parts`.
-  virtual IoResult write_parts(std::span<const std::string_view> parts) = 0;
-  IoResult write(std::string_view bytes) { return write_parts({&bytes, 1}); }
+  /// Writes a prefix of `bytes`.
+  virtual IoResult write(std::string_view bytes) = 0;
   /// Written bytes that the peer's machine has not acknowledged. Closing the socket may discard them.
   virtual std::size_t get_unacknowledged_bytes() = 0;
   /// The peer's machine has not answered a retransmission. A peer process that merely does not read is not

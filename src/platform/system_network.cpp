@@ -94,16 +94,8 @@ class SystemSocket final : public Socket {
     return count == 0 ? create_failure(ECONNRESET) : convert_result(count);
   }
 
-  IoResult write_parts(std::span<const std::string_view> parts) override {
-    if (parts.size() == 1)
-      return convert_result(::send(descriptor_.get(), parts[0].data(), parts[0].size(), MSG_NOSIGNAL));
-    std::array<iovec, 256> vectors;
-    msghdr message{};
-    message.msg_iov = vectors.data();
-    for (const std::string_view part : parts.first(std::min(parts.size(), vectors.size()))) {
-      vectors[message.msg_iovlen++] = {const_cast<char*>(part.data()), part.size()};
-    }
-    return convert_result(::sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
+  IoResult write(std::string_view bytes) override {
+    return convert_result(::send(descriptor_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
   }
 
   std::size_t get_unacknowledged_bytes() override {

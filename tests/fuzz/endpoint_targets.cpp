@@ -35,7 +35,7 @@ class ScriptedSocket final : public Socket {
     script_.unread_bytes.remove_prefix(size);
     return {size, {}};
   }
-  IoResult write_parts(std::span<const std::string_view> parts) override { return {PartReader(parts).get_size(), {}}; }
+  IoResult write(std::string_view bytes) override { return {bytes.size(), {}}; }
   std::size_t get_unacknowledged_bytes() override { return 0; }
   bool is_unresponsive() override { return false; }
 
@@ -130,18 +130,32 @@ void parse_unauthenticated_stream(std::string_view input) {
   }
 }
 
-void append_frame(std::string& stream, FrameEncoder& encoder, Frame frame) {
-  stream.append(encoder.create_header(frame).get_bytes()).append(frame.data);
-}
+/// Encodes frames with the key of the fuzzed streams.
+class StreamEncoder {
+ public:
+  void add_frame(Frame frame) { append_frame(cipher_, frame.type, {&frame.data, 1}, output_); }
+  [[nodiscard]] std::string_view get_bytes() const { return output_.get_bytes(); }
+
+ private:
+  QueueBufferPool pool_;
+  ByteQueue output_{pool_};
+  FrameCipher cipher_{FrameKey{}};
+};
 
 std::string_view get_intact_frames(std::string_view stream) {
-  FrameEncoder encoder;
+  // GCM is a stream cipher, so a second encryption with the same nonce gives the plaintext.
+  FrameCipher cipher{FrameKey{}};
+  StreamEncoder encoder;
   std::size_t end = 0;
   while (stream.size() - end >= sizeof(FrameHeader)) {
     std::uint32_t size = 0;
     std::memcpy(&size, &stream[end], 3);
-    const Frame frame{static_cast<std::uint8_t>(stream[end + 3]), stream.substr(end + sizeof(FrameHeader), size)};
-    if (size > max_frame_bytes || !stream.substr(end).starts_with(encoder.create_header(frame).get_bytes())) break;
+    const std::string_view ciphertext = stream.substr(end + sizeof(FrameHeader), size);
+    if (size > max_frame_bytes || ciphertext.size() < size) break;
+    std::string data(size, '\0');
+    cipher.encrypt_frame(0, {&ciphertext, 1}, data.data());
+    encoder.add_frame({static_cast<std::uint8_t>(stream[end + 3]), data});
+    if (!stream.substr(end).starts_with(encoder.get_bytes().substr(end))) break;
     end += sizeof(FrameHeader) + size;
   }
   return stream.substr(0, end);
@@ -149,25 +163,24 @@ std::string_view get_intact_frames(std::string_view stream) {
 
 void parse_frames(std::string_view input) {
   QueueBufferPool pool;
-  FrameReader reader(pool);
-  FrameEncoder encoder;
-  std::string delivered_frames;
+  FrameReader reader(pool, FrameKey{});
+  StreamEncoder delivered_frames;
   for (std::size_t offset = 0; offset < input.size() && reader.get_error().empty();) {
     const std::span<char> buffer = reader.prepare_buffer();
     const std::size_t size = input.copy(buffer.data(), std::min(buffer.size(), get_segment_size(input)), offset);
     require_property(size > 0, "a read has space for at least one byte");
     reader.commit(size);
     offset += size;
-    while (const auto frame = reader.pop_frame()) append_frame(delivered_frames, encoder, *frame);
+    while (const auto frame = reader.pop_frame()) delivered_frames.add_frame(*frame);
   }
-  require_property(delivered_frames == get_intact_frames(input), "exactly the frames before an invalid one arrive");
+  require_property(delivered_frames.get_bytes() == get_intact_frames(input),
+                   "exactly the frames before an invalid one arrive");
 }
 
 std::string encode_frames(std::initializer_list<std::size_t> sizes) {
-  FrameEncoder encoder;
-  std::string stream;
-  for (const std::size_t size : sizes) append_frame(stream, encoder, {7, std::string(size, 'x')});
-  return stream;
+  StreamEncoder encoder;
+  for (const std::size_t size : sizes) encoder.add_frame({7, std::string(size, 'x')});
+  return std::string(encoder.get_bytes());
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "network/framing.hpp"
 #include "network/tls_session.hpp"
 
@@ -74,7 +76,7 @@ class EndpointTest : public ::testing::Test {
     ByteQueue output{pool};
     std::unique_ptr<Socket> socket;
     std::optional<TlsSession> session;
-    FrameEncoder encoder;
+    std::unique_ptr<FrameCipher> cipher;
     std::string handshake_bytes;
 
     std::string take_output() {
@@ -82,10 +84,8 @@ class EndpointTest : public ::testing::Test {
       output.consume(bytes.size());
       return bytes;
     }
-    std::string encode_frame(std::string_view data, bool is_encrypted = false) {
-      std::string bytes = std::string(encoder.create_header({0, data}).get_bytes()).append(data);
-      if (!is_encrypted) return bytes;
-      session->write(bytes);
+    std::string encode_frame(std::string_view data) {
+      append_frame(*cipher, 0, {&data, 1}, output);
       return take_output();
     }
   };
@@ -100,7 +100,7 @@ class EndpointTest : public ::testing::Test {
       client->handshake_bytes += client->output.get_bytes();
       write_bytes(*client->socket, client->take_output());
     }
-    client->encoder = FrameEncoder(session.export_checksum_keys().send_key);
+    client->cipher = std::make_unique<FrameCipher>(session.export_frame_keys().send_key);
     server_events_.clear();
     return client;
   }
@@ -180,20 +180,18 @@ TEST_F(EndpointTest, ClosesConnectionAtOversizedHeader) {
 }
 
 TEST_F(EndpointTest, DeliversNothingFromAnyFlippedBitOnwards) {
-  for (const bool is_encrypted : {false, true}) {
-    start_server({.is_encrypted = is_encrypted});
-    for (std::size_t bit_index = 0, bit_count = 1; bit_index < bit_count; ++bit_index) {
-      auto client = connect_raw_client();
-      std::string bytes = client->encode_frame("before", is_encrypted);
-      std::string corrupt_frame = client->encode_frame("data", is_encrypted);
-      bit_count = 8 * corrupt_frame.size();
-      corrupt_frame[bit_index / 8] ^= static_cast<char>(1U << bit_index % 8);
-      bytes += corrupt_frame + client->encode_frame("after", is_encrypted);
-      const std::vector<Event> events = send_and_disconnect(std::move(client), bytes);
-      ASSERT_EQ(events.size(), 2) << "bit " << bit_index;
-      EXPECT_EQ(events.front(), (Event{Kind::frame, 5, "before"}));
-      EXPECT_TRUE(is_encrypted || events.back().data.starts_with("checksum mismatch")) << events.back().data;
-    }
+  start_server();
+  for (std::size_t bit_index = 0, bit_count = 1; bit_index < bit_count; ++bit_index) {
+    auto client = connect_raw_client();
+    std::string bytes = client->encode_frame("before");
+    std::string corrupt_frame = client->encode_frame("data");
+    bit_count = 8 * corrupt_frame.size();
+    corrupt_frame[bit_index / 8] ^= static_cast<char>(1U << bit_index % 8);
+    bytes += corrupt_frame + client->encode_frame("after");
+    const std::vector<Event> events = send_and_disconnect(std::move(client), bytes);
+    ASSERT_EQ(events.size(), 2) << "bit " << bit_index;
+    EXPECT_EQ(events.front(), (Event{Kind::frame, 5, "before"}));
+    EXPECT_TRUE(events.back().data.starts_with("checksum mismatch")) << events.back().data;
   }
 }
 
@@ -209,9 +207,29 @@ TEST_F(EndpointTest, RefusesRepeatedMissingAndForeignFrames) {
   EXPECT_EQ(send_and_disconnect(std::move(client), next_frame).size(), 1);
 }
 
+TEST_F(EndpointTest, EqualFramesHaveDifferentCiphertexts) {
+  start_server();
+  const std::string data(64, 'x');
+  const auto first_client = connect_raw_client();
+  const auto second_client = connect_raw_client();
+  const auto encrypt_data = [&](RawClient& client) { return client.encode_frame(data).substr(sizeof(FrameHeader)); };
+  const std::set texts{data, encrypt_data(*first_client), encrypt_data(*first_client), encrypt_data(*second_client)};
+  EXPECT_EQ(texts.size(), 4);
+}
+
+TEST_F(EndpointTest, RefusesFrameWithConsistentlyChangedType) {
+  start_server();
+  auto client = connect_raw_client();
+  std::string frame = client->encode_frame("data");
+  frame[3] ^= 1;
+  frame[7] ^= 1;
+  EXPECT_EQ(send_and_disconnect(std::move(client), frame),
+            (std::vector<Event>{{Kind::closed, 5, "checksum mismatch in a frame of 4 bytes"}}));
+}
+
 TEST_F(EndpointTest, EncryptedConnectionCarriesFramesOfEverySize) {
-  start_server({.is_encrypted = true});
-  Endpoint client(get_system_platform(), create_credentials(5), nullptr, {.is_encrypted = true});
+  start_server();
+  Endpoint client(get_system_platform(), create_credentials(5));
   const ConnectionId connection = client.connect(get_address());
   std::vector<Event> expected_events{{Kind::opened, 5, ""}};
   for (const std::size_t size : {std::size_t{0}, std::size_t{16'380}, std::size_t{70'000}, max_frame_bytes}) {

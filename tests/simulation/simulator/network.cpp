@@ -82,10 +82,10 @@ class SimulatedNetwork::StreamSocket final : public Socket {
     return {count, {}};
   }
 
-  IoResult write_parts(std::span<const std::string_view> parts) override {
+  IoResult write(std::string_view bytes) override {
     if (stream_->error) return {0, stream_->error};
     const std::size_t previous_size = stream_->unsent_bytes.size();
-    for (const std::string_view part : parts) stream_->unsent_bytes += part.substr(0, stream_->get_send_capacity());
+    stream_->unsent_bytes += bytes.substr(0, stream_->get_send_capacity());
     network_.start_transmission(stream_);
     return {stream_->unsent_bytes.size() - previous_size, {}};
   }
