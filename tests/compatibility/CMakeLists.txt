@@ -18,3 +18,10 @@ target_compile_definitions(compatibility_test PRIVATE REPRISE_PYTHON="${python}"
                                                       REPRISE_PYTHON_PATH="${python_path}")
 reprise_add_test(released_case_test SOURCES released_case_test.cpp PROCESSORS 2 DEPENDS reprise_cli case_program_cpp
                  forcing_program_cpp input_program_cpp)
+if(TARGET reprise_python)
+  foreach(name finished stopped killed drained coastal)
+    reprise_add_command_test(ReleasedHistory.${name} ${python} ${CMAKE_CURRENT_SOURCE_DIR}/released_history_test.py
+                             ${PROJECT_BINARY_DIR}/bin ReleasedHistory.test_${name})
+    set_tests_properties(ReleasedHistory.${name} PROPERTIES PROCESSORS 2 ENVIRONMENT PYTHONPATH=${python_path})
+  endforeach()
+endif()
