@@ -89,7 +89,7 @@ INSTANTIATE_TEST_SUITE_P(Commit308571a8, ReleasedCase,
 INSTANTIATE_TEST_SUITE_P(Commit308571a8, VariedCase, Combine(Values("308571a8"), Values("drained")), get_case_name);
 INSTANTIATE_TEST_SUITE_P(Version07, ReleasedCase,
                          Combine(Values("0.7.0"), Values("stopped", "interrupted", "shared", "finished", "shrunk",
-                                                            "nodes", "finished_branch", "stopped_branch", "drained")),
+                                                         "nodes", "finished_branch", "stopped_branch", "drained")),
                          get_case_name);
 INSTANTIATE_TEST_SUITE_P(Version07, VariedCase, Combine(Values("0.7.0"), Values("drained")), get_case_name);
 
