@@ -37,6 +37,12 @@ class CheckpointParticipant {
   /// Node 0 only. `packs` are those of the resumed files that have the required copies on changed holders.
   /// `are_others_intact` is true if all remaining packs were verified on their recorded holders.
   virtual void update_packs(std::span<const Pack> packs, bool are_others_intact) = 0;
+  /// Node 0 only. The next checkpoint verifies the copies of all files.
+  virtual void invalidate_copies() = 0;
+  /// Node 0 only. Whether a file before `position` has no copies, although some live machine does not see it.
+  virtual bool has_unreplicated_outputs(ReplicatedStore& store, std::uint64_t position) = 0;
+  /// Node 0 only. Gives copies to such files. It may leave some to the next checkpoints, unless this node is leaving.
+  virtual void replicate_outputs(ReplicatedStore& store, std::uint64_t position) = 0;
   /// Node 0 only. Returns Manifest::output_segments for the checkpoint at `position`. `writer` stores the new segments.
   virtual std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store,
                                                    PackReplicator& replicator, PackWriter& writer) = 0;

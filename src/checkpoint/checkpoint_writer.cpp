@@ -120,6 +120,16 @@ bool CheckpointWriter::repair_resumed_pack(const Pack& pack, std::vector<Pack>& 
 
 void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
+  if (is_root()) update_spares();
+  auto [output_packs, retained_output_packs] = list_output_packs(manifest);
+  for (std::vector<Pack>* packs : {&output_packs, &retained_output_packs})
+    std::erase_if(*packs, [this](const Pack& pack) { return !is_repaired_here(pack) || store_.is_released(pack); });
+  // A cloud may take the leaving machines before all copies are rebuilt.
+  for (const std::vector<Pack>* packs : {&manifest.packs, &output_packs, &retained_output_packs}) {
+    for (const Pack& pack : *packs) {
+      if (is_repaired_here(pack)) store_.fetch_last_copy(pack);
+    }
+  }
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
   // The whole run waits for the node that restores the lost node's tiles, from the holders that have most to repair.
@@ -128,7 +138,9 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
     if (is_repaired_here(pack)) own_report.is_complete &= repair_resumed_pack(pack, own_report.packs);
   }
   update_reusable_packs(own_report.packs);
-  repair_output_packs(manifest, own_report);
+  for (const Pack& pack : output_packs) own_report.is_complete &= repair_resumed_pack(pack, own_report.output_packs);
+  // These lists are never rewritten, so a later read finds the new copies by asking all nodes.
+  for (Pack& pack : retained_output_packs) replicator_.repair_surviving_pack(pack);
   store_.start_yielding_to_restores(Duration::zero());
   Report report = gather_reports(id_.position);
   report.is_complete &= own_report.is_complete;
@@ -148,26 +160,43 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (report.is_complete) commit_manifest(std::move(manifest));
 }
 
-void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
+std::pair<std::vector<Pack>, std::vector<Pack>> CheckpointWriter::list_output_packs(const Manifest& manifest) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
   std::set<PackId> ids;
-  for (const OutputSegment& segment : manifest.output_segments) {
-    for (const Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
-      ids.insert(pack.id);
-      if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
-      report.is_complete &= repair_resumed_pack(pack, report.output_packs);
-    }
-  }
-  // These lists are never rewritten, so a later read finds the new copies by asking all nodes.
-  for (const Blob& list : list_retained_output_packs(manifest)) {
+  const auto read_list = [&](const Blob& list, std::vector<Pack>& new_packs) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, list))) {
-      if (ids.insert(pack.id).second && is_repaired_here(pack) && !store_.is_released(pack)) store_.repair_copies(pack);
+      if (ids.insert(pack.id).second) new_packs.push_back(std::move(pack));
     }
+  };
+  std::pair<std::vector<Pack>, std::vector<Pack>> lists;
+  for (const OutputSegment& segment : manifest.output_segments) read_list(segment.packs, lists.first);
+  for (const Blob& list : list_retained_output_packs(manifest)) read_list(list, lists.second);
+  return lists;
+}
+
+bool CheckpointWriter::update_spares() {
+  if (options_.is_directory_shared) return false;
+  std::set<std::uint64_t> incarnations;
+  for (const StoragePeer& agent : store_.list_agents()) {
+    if (!is_member(agent.id) && !agent.is_leaving) incarnations.insert(agent.incarnation);
+  }
+  const bool has_changed = std::exchange(spare_incarnations_, incarnations).value_or(incarnations) != incarnations;
+  if (has_changed) store_.update_required_copy_count();
+  return has_changed;
+}
+
+void CheckpointWriter::repair_output_packs_of_spares(const Manifest& manifest) {
+  if (list_retained_output_packs(manifest).empty()) return;
+  for (Pack& pack : list_output_packs(manifest).second) {
+    const bool is_on_members = std::ranges::all_of(pack.holders, std::bind_front(&CheckpointWriter::is_member, this));
+    if ((store_.are_spares_required() || !is_on_members) && !store_.is_released(pack))
+      replicator_.repair_surviving_pack(pack);
   }
 }
 
 void CheckpointWriter::begin_checkpoint(const CheckpointId& id) {
+  if (is_root() && !spare_incarnations_) update_spares();
   id_ = id;
   id_.origin_epoch = options_.epoch;
   log_.flush_blocks(id.position);
@@ -202,6 +231,13 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   }
 
   store_.check_shared_packs(report.packs, id_.position);
+  have_spares_changed_ |= update_spares();
+  if (have_spares_changed_ && store_.are_spares_required()) {
+    are_inherited_packs_verified_ = false;
+    outputs_.invalidate_copies();
+  }
+  // The success of the run releases all copies.
+  if (!is_final(id_.kind)) outputs_.replicate_outputs(store_, id_.position);
   PackWriter segment_writer(replicator_, id_.position);
   manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
   insert_packs(inherited_packs_, segment_writer.finish_packs());
@@ -279,6 +315,7 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
                       retention_.add_retained_checkpoints(
                           id_, manifest, std::bind_front(&CheckpointWriter::repair_retained_packs, this))};
   record.forks = retention_.get_forks();
+  if (std::exchange(have_spares_changed_, false)) repair_output_packs_of_spares(manifest);
   are_inherited_packs_verified_ = true;
   committed_position_ = id_.position;
   if (manifest.retained.size() > max_kept_retained_count) write_own_manifest(manifest);
@@ -290,6 +327,7 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
   if (replicator_.is_degraded()) return false;
   location.has_diverted_copies = store_.has_diverted_outputs() || store_.has_diverted_copies(manifest.packs) ||
                                  store_.has_diverted_copies(location.packs);
+  location.has_unreplicated_outputs = outputs_.has_unreplicated_outputs(store_, id_.position);
   record.manifest_location = nlohmann::json(location).dump();
   retention_.add_checkpoint(record, manifest);
   own_ids.merge(list_pack_ids(location.packs));

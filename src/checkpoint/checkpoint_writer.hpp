@@ -61,7 +61,12 @@ class CheckpointWriter {
   void update_reusable_packs(std::span<const Pack> packs);
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
-  void repair_output_packs(const Manifest& manifest, Report& report);
+  /// The packs of the output files of `manifest`, and then those that only its retained checkpoints have.
+  std::pair<std::vector<Pack>, std::vector<Pack>> list_output_packs(const Manifest& manifest);
+  /// Returns whether a spare has joined, restarted, left or begun to leave since the last call.
+  bool update_spares();
+  /// Rebuilds the copies that spares have held of the output files of `manifest` and of its retained checkpoints.
+  void repair_output_packs_of_spares(const Manifest& manifest);
   void inherit_packs(const Manifest& manifest, Report& report);
   [[nodiscard]] bool may_lack_copies(const Pack& pack) const;
   void repair_retained_packs(std::span<Pack* const> packs);
@@ -92,6 +97,8 @@ class CheckpointWriter {
   PackTable inherited_packs_;  ///< Those of the log and the output segments, which outlive checkpoints and epochs.
   bool are_inherited_packs_verified_ = true;
   std::size_t scrub_cursor_ = 0;
+  std::optional<std::set<std::uint64_t>> spare_incarnations_;  ///< Of update_spares().
+  bool have_spares_changed_ = false;                           ///< Since the last commit.
 };
 
 }  // namespace reprise::storage

@@ -48,6 +48,8 @@ class ChecksumBuilder {
 
 /// Set in the PackId::writer_index of the packs of output files.
 inline constexpr std::uint32_t output_writer_flag = std::uint32_t{1} << 31;
+/// The writer index of the copies that node 0 makes of published output files.
+inline constexpr std::uint32_t output_replicator_flag = output_writer_flag | output_writer_flag >> 1;
 
 struct PackId {
   std::uint64_t epoch = 0;
@@ -178,10 +180,12 @@ struct ManifestLocation {
 
   std::vector<Pack> packs;
   Blob manifest;
-  Blob references{};                 ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
-  bool has_diverted_copies = false;  ///< See ReplicatedStore::has_diverted_copies(). It includes the output files.
+  Blob references{};                      ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
+  bool has_diverted_copies = false;       ///< See ReplicatedStore::has_diverted_copies(). It includes the output files.
+  bool has_unreplicated_outputs = false;  ///< Some output or history has no copies, and another machine lacks it.
   static auto get_fields(auto& self) {
-    return std::tie(self.packs, self.manifest, self.references, self.has_diverted_copies);
+    return std::tie(self.packs, self.manifest, self.references, self.has_diverted_copies,
+                    self.has_unreplicated_outputs);
   }
 };
 

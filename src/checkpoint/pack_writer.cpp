@@ -33,7 +33,8 @@ void PackReplicator::repair_surviving_pack(Pack& pack) {
   const auto attempt = [&] {
     Reply reply = store_.repair_copies(pack);
     Pack verified = pack;
-    if (!reply.is_success && !store_.verify_copies(verified)) reply.is_success = verified.holders.empty();
+    if (!reply.is_success && !store_.verify_copies(verified))
+      reply.is_success = verified.holders.empty() && !store_.has_leaving_copy(pack);
     return reply;
   };
   retry_while_waiting(attempt, [] { return true; });

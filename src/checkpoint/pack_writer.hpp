@@ -21,7 +21,7 @@ inline constexpr std::size_t max_verified_pack_count = 16;
 /// Gives one node's new packs their ids and their copies.
 class PackReplicator {
  public:
-  /// `writer_flag` is 0 or output_writer_flag.
+  /// `writer_flag` is 0, output_writer_flag or output_replicator_flag.
   PackReplicator(Platform& platform, ReplicatedStore& store, const StorageClientOptions& options,
                  std::uint32_t writer_flag = 0)
       : platform_(platform), store_(store), options_(options), writer_index_(options.node_index | writer_flag) {}
@@ -34,7 +34,7 @@ class PackReplicator {
   void repair_pack(Pack& pack);
   /// As repair_pack() for each of `packs`, with fewer requests. See ReplicatedStore::are_copies_intact().
   void repair_packs(std::span<Pack> packs, bool are_own_copies_verified = false);
-  /// As repair_pack(), but returns at once if no holder has an intact copy.
+  /// As repair_pack(), but returns at once if no holder and no leaving spare has an intact copy.
   void repair_surviving_pack(Pack& pack);
   /// Thread-safe. The program has finished, so its last checkpoint is not worth waiting for a full or lost disk.
   void stop_waiting() { should_wait_ = false; }

@@ -253,6 +253,7 @@ bool ReplicatedStore::verify_copies(Pack& pack) {
 }
 
 Reply ReplicatedStore::repair_copies(Pack& pack) {
+  if (fetched_pack_ids_.erase(pack.id) != 0) pack.holders.insert(pack.holders.begin(), get_self().id);
   Pack repaired = pack;
   if (!verify_copies(repaired)) {
     Reply download = download_pack(pack);
@@ -263,6 +264,24 @@ Reply ReplicatedStore::repair_copies(Pack& pack) {
   }
   pack = std::move(repaired);
   return {true, {}};
+}
+
+void ReplicatedStore::fetch_last_copy(const Pack& pack) {
+  if (!list_holders({&pack, 1}).empty() || leaving_spares_.empty()) return;
+  Reply download = download_pack(pack);
+  if (!download.is_success) return;
+  PackContent content(platform_, options_.staging_directory);
+  content.append_bytes(std::exchange(download.data, {}));
+  upload_pack({&get_self(), 1}, pack, content);
+  fetched_pack_ids_.insert(pack.id);
+}
+
+bool ReplicatedStore::has_leaving_copy(Pack pack) {
+  get_peers();
+  pack.holders.clear();
+  for (const StoragePeer& spare : leaving_spares_) pack.holders.push_back(spare.id);
+  return std::ranges::any_of(call_servers(leaving_spares_, Operation::verify_packs, encode(std::vector{pack})),
+                             &Reply::is_success);
 }
 
 void ReplicatedStore::remove_copies(std::span<const Pack> packs) {

@@ -36,6 +36,10 @@ class ReplicatedStore {
   void check_shared_packs(std::span<const Pack> packs, std::uint64_t position);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
+  /// Copies `pack` to this node if no recorded holder stays in the run, and a spare is leaving. Makes one attempt.
+  void fetch_last_copy(const Pack& pack);
+  /// Whether a leaving spare has an intact copy of `pack`.
+  bool has_leaving_copy(Pack pack);
   /// Whether one of `packs` has all its copies, but closer together than the placement requires, because the distant
   /// nodes were slow or full.
   bool has_diverted_copies(std::span<const Pack> packs);
@@ -120,6 +124,7 @@ class ReplicatedStore {
   const std::vector<StoragePeer>& peers_ = placement_.get_peers();
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   std::vector<StoragePeer> leaving_spares_;
+  std::set<PackId> fetched_pack_ids_;  ///< By fetch_last_copy(), until repair_copies() records this node as a holder.
   bool are_peers_current_ = false;
   bool has_diverted_outputs_ = false;
   bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().

@@ -29,7 +29,8 @@ struct StoragePeer {
   std::uint32_t machine_count = 1;  ///< Of the whole host list.
   std::string domain{};             ///< Its failure domain. Empty unless the run has several.
   std::uint32_t required_domain_count = 2;  ///< The copies of a file lie in so many, as far as the live nodes allow.
-  bool is_leaving = false;  ///< As a spare, it only provides the copies that it has, until they are rebuilt.
+  bool is_leaving = false;        ///< As a spare, it only provides the copies that it has, until they are rebuilt.
+  std::uint64_t incarnation = 0;  ///< Of its agent. A new agent may have another disk, or other mounts.
 };
 
 /// How long the verification of the content of a stored copy stays valid.
@@ -67,7 +68,8 @@ std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::un
 enum class Sharing : std::uint8_t {
   unknown,
   verified,  ///< All machines were present, and those that were asked have seen a directory.
-  refuted    ///< Some machine lacks one.
+  refuted,   ///< Some machine lacks one.
+  outdated   ///< Some machine lacks one that the programs of this epoch take for shared.
 };
 
 /// What a StorageClient needs from the agents. Calls come from background threads and must return promptly.

@@ -13,6 +13,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "files/server_link.hpp"
 #include "output/output_publisher.hpp"
+#include "output/output_replicator.hpp"
 #include "output/output_writer.hpp"
 #include "output/report_relay.hpp"
 #include "reprise/error.hpp"
@@ -51,6 +52,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
         staging_area_(context_),
         writer_(context_),
         publisher_(options.node_index == 0 ? std::make_unique<OutputPublisher>(context_) : nullptr),
+        output_replicator_(publisher_ ? std::make_unique<OutputReplicator>(context_, *publisher_) : nullptr),
         relay_(context_, publisher_.get(), [this] { set_flushed(); }),
         jobs_(platform, context_.handle_failure) {
     jobs_.submit_job(
@@ -186,6 +188,16 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     publisher_->get_catalog().update_packs(packs, are_others_intact);
   }
 
+  void invalidate_copies() override { publisher_->get_catalog().invalidate_copies(); }
+
+  bool has_unreplicated_outputs(ReplicatedStore& store, std::uint64_t position) override {
+    return output_replicator_->has_unreplicated_outputs(store, position);
+  }
+
+  void replicate_outputs(ReplicatedStore& store, std::uint64_t position) override {
+    output_replicator_->replicate_outputs(store, position);
+  }
+
   std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store, PackReplicator& replicator,
                                            PackWriter& writer) override {
     publisher_->sync_outputs();
@@ -286,6 +298,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   StagingArea staging_area_;
   OutputWriter writer_;
   std::unique_ptr<OutputPublisher> publisher_;
+  std::unique_ptr<OutputReplicator> output_replicator_;
   ReportRelay relay_;
   JobQueue jobs_;
 };

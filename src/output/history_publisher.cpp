@@ -60,6 +60,7 @@ OutputCatalog::VersionPointer HistoryPublisher::resume_entry(storage::Replicated
   const std::scoped_lock lock(*monitor_);
   History& history = histories_.at(target);
   const bool is_current = record.end_position == 0;
+  if (!is_current || !(has_copies || record.is_released)) record.is_released = false;
   auto version = add_entry(target, record, is_current && (has_copies || record.is_released));
   if (is_current && record.is_released) {
     history.marks.push_back({record.position, stamp, version});
@@ -79,6 +80,10 @@ void HistoryPublisher::check_branch() {
     if (!history.marks.empty()) history.last_stamp = history.marks.back().stamp;
     if (!records.empty() && (history.marks.empty() || records.back()->stored.position > history.marks.back().position))
       history.last_stamp = records.back()->stamp;
+    history.released_time = history.last_stamp.time;
+    for (auto record = records.rbegin(); record != records.rend(); ++record) {
+      if ((*record)->stamp.time == history.released_time) history.released_time = (*record)->stamp.previous_time;
+    }
     if (!is_new_branch_) continue;
     HistoryStore history_store(context_.disk, target);
     const auto times = history_store.read_time_range();
@@ -87,6 +92,46 @@ void HistoryPublisher::check_branch() {
           fmt::format("it has records of another branch up to time {}, which --resume-from would remove", times->last));
     }
   }
+}
+
+void HistoryPublisher::add_base(const Path& target, const history::RecordStamp& stamp) {
+  const std::scoped_lock lock(*monitor_);
+  if (const auto entry = histories_.find(target); entry != histories_.end()) entry->second.base_time = stamp.time;
+}
+
+std::optional<HistoryPublisher::Mark> HistoryPublisher::find_last_record(const History& history,
+                                                                         std::uint64_t position) {
+  for (const std::deque<Mark>* records : {&history.unmarked_records, &history.marks}) {
+    const auto next = std::ranges::lower_bound(*records, position, {}, &Mark::position);
+    if (next != records->begin()) return *std::prev(next);
+  }
+  return std::nullopt;
+}
+
+std::map<Path, std::string> HistoryPublisher::list_unreplicated_histories(std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  std::map<Path, std::string> paths;
+  for (const auto& [target, history] : histories_) {
+    const std::optional<Mark> last_record = find_last_record(history, position);
+    if (last_record && std::min(history.released_time, last_record->stamp.time) > history.base_time)
+      paths.emplace(target, history.path);
+  }
+  return paths;
+}
+
+bool HistoryPublisher::has_shared_records(const Path& target) {
+  const std::scoped_lock lock(*monitor_);
+  return histories_.at(target).has_shared_records;
+}
+
+void HistoryPublisher::read_base(const Path& target, std::uint64_t position,
+                                 const std::function<void(std::uint64_t, const history::RecordStamp&)>& read_store) {
+  pool_.finish_jobs();
+  const std::scoped_lock fence_lock(fence_monitor_);
+  std::unique_lock lock(*monitor_);
+  const std::optional<Mark> last_record = find_last_record(histories_.at(target), position);
+  lock.unlock();
+  if (last_record) read_store(last_record->position, last_record->stamp);
 }
 
 void HistoryPublisher::verify_stores(storage::ReplicatedStore& store) {
@@ -110,7 +155,9 @@ void HistoryPublisher::verify_stores(storage::ReplicatedStore& store) {
     lock.lock();
     auto& records = history.unpublished_records;
     for (; times && !records.empty() && records.front()->stamp.time <= times->last; records.pop_front()) {
-      if (is_shared) catalog_.release_copies(*records.front()->version);
+      if (!is_shared) continue;
+      catalog_.release_copies(*records.front()->version);
+      history.released_time = std::max(history.released_time, records.front()->stamp.time);
     }
     // A store that begins after the checkpoint follows one that the user has moved.
     if (times && records.empty() && times->first <= stamp.time && !has_last_record) {
@@ -183,6 +230,9 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
   if (has_copies) {
     record->version = add_entry(target, record->stored, true);
     history.first_copy_position = std::min(history.first_copy_position, record->stored.position);
+  } else {
+    history.released_time = record->stamp.time;
+    history.has_shared_records = true;
   }
   record->missing_piece_count = count_pieces(record->stored);
   history.unpublished_records.push_back(record);
@@ -259,7 +309,11 @@ void HistoryPublisher::publish_records(storage::ReplicatedStore& store, const Pa
       lock.unlock();
       context_.directories.remove_entry(published.staging_path.parent_path());
       // The copies of a store on this machine's own disk protect it from the loss of the machine, until the run ends.
-      if (record->version && context_.is_shared(path, target)) catalog_.release_copies(*record->version);
+      if (!record->version || !context_.is_shared(path, target)) continue;
+      catalog_.release_copies(*record->version);
+      lock.lock();
+      histories_.at(target).released_time = std::max(histories_.at(target).released_time, record->stamp.time);
+      lock.unlock();
     }
   }
 }

@@ -27,6 +27,16 @@ class HistoryPublisher {
   OutputCatalog::VersionPointer resume_entry(storage::ReplicatedStore& store, storage::OutputRecord record);
   /// Follows the last resume_entry(). Throws Error if the run is a new branch, and a store has records of another.
   void check_branch();
+  /// The records of the store at `target` have copies up to that with `stamp`.
+  void add_base(const Path& target, const history::RecordStamp& stamp);
+  /// Returns the paths of the histories of which a record before `position` has no copies, by target.
+  std::map<Path, std::string> list_unreplicated_histories(std::uint64_t position);
+  /// Whether a node of this epoch has staged a record beside the store at `target`, without copies.
+  bool has_shared_records(const Path& target);
+  /// Calls `read_store` with the position and the stamp of the last record before `position`, if there is one. The
+  /// store has that record, and does not change meanwhile.
+  void read_base(const Path& target, std::uint64_t position,
+                 const std::function<void(std::uint64_t, const history::RecordStamp&)>& read_store);
   /// Compares each store with the checkpoint, and starts to deliver the records that it lacks.
   void verify_stores(storage::ReplicatedStore& store);
 
@@ -63,12 +73,16 @@ class HistoryPublisher {
     std::deque<std::shared_ptr<Record>> unpublished_records{};
     std::optional<double> protected_time{};  ///< Set once the run has a record in the history.
     std::uint64_t first_copy_position = ~std::uint64_t{0};
+    double released_time = history::no_time;  ///< Of the last record that has no copies of its own.
+    double base_time = history::no_time;      ///< See add_base().
+    bool has_shared_records = false;
     bool may_show_later_records = false;
     bool may_have_hidden_records = false;
     bool is_changed_by_program = false;
   };
 
   OutputCatalog::VersionPointer add_entry(const Path& target, const storage::OutputRecord& record, bool has_copies);
+  static std::optional<Mark> find_last_record(const History& history, std::uint64_t position);
   void accept_record(storage::ReplicatedStore& store, storage::OutputReport report);
   void start_delivery(const Path& target, const std::shared_ptr<Record>& record);
   void fetch_piece(storage::ReplicatedStore& store, const Path& target, const Record& record, std::size_t piece_index);

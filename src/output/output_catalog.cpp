@@ -40,6 +40,13 @@ std::vector<Pack> take_copies(OutputCatalog::Version& version) {
   return std::exchange(version.record, {.path = "", .end_position = version.record.end_position}).packs;
 }
 
+void remove_content(OutputRecord& record) {
+  record.content = {};
+  record.parts = {};
+  record.packs = {};
+  record.is_released = true;
+}
+
 }  // namespace
 
 OutputRecord OutputCatalog::Version::get_record() const {
@@ -84,7 +91,11 @@ OutputCatalog::VersionPointer OutputCatalog::insert_version(const Path& target, 
   record.program_modes.clear();
   if (record.end_position >= written_position_) record.end_position = 0;
   version->is_placed = record.is_program_file || !record.delivery.disk_token.empty();
-  if (has_copies) version->record = std::move(record);
+  if (!has_copies && record.is_released) {
+    version->is_changed |= !record.packs.empty();
+    remove_content(record);
+  }
+  if (has_copies || record.is_released) version->record = std::move(record);
   if (const VersionPointer program_file = std::exchange(histories_[target].versions[position], version))
     take_copies(*program_file);
   new_versions_.push_back(version);
@@ -101,7 +112,7 @@ std::pair<OutputCatalog::VersionPointer, std::string> OutputCatalog::find_source
     if (next != history->second.versions.begin() && (!source || std::prev(next)->first > source->position))
       source = std::prev(next)->second;
   }
-  if (!source || !source->has_copies) return {};
+  if (!source || !source->is_in_checkpoints()) return {};
   if (source->target == path) return {source, ""};
   if (!source->record.is_directory()) return {};
   return {source, path.lexically_relative(source->target)};
@@ -163,7 +174,7 @@ std::vector<OutputRecord> OutputCatalog::apply_changes(std::span<const files::Ou
     source->links[change.path] = {change.short_path, name};
     source->was_linked = true;
     record_change(source, change.position);
-    if (!change.location.empty()) restorations[source].push_back({change.location, name});
+    if (!change.location.empty() && source->has_copies) restorations[source].push_back({change.location, name});
   }
   std::vector<OutputRecord> records;
   for (auto& [version, links] : restorations) records.emplace_back(version->record).links = std::move(links);
@@ -258,12 +269,58 @@ std::uint64_t OutputCatalog::get_file_system_id(const Version& version) {
   return version.record.file_system_id;
 }
 
-void OutputCatalog::keep_released_record(Version& version, const OutputRecord& record) {
+void OutputCatalog::mark_shared(Version& version) {
   const std::scoped_lock lock(*monitor_);
-  version.record = {record.path, record.position, record.size, record.mode, record.point_count};
-  version.record.delivery = record.delivery;
-  version.record.file_system_id = record.file_system_id;
-  version.record.is_released = version.is_changed = true;
+  if (!version.has_copies) return;
+  remove_content(version.record);
+  version.has_copies = false;
+  version.record.is_shared = version.is_changed = true;
+}
+
+std::vector<std::pair<OutputCatalog::VersionPointer, std::string>> OutputCatalog::list_released_versions(
+    std::uint64_t position, bool is_all) {
+  const std::scoped_lock lock(*monitor_);
+  std::vector<std::pair<VersionPointer, std::string>> released_versions;
+  const auto add_versions = [&](const std::vector<VersionPointer>& versions) {
+    for (const VersionPointer& version : versions) {
+      if (version->has_copies || !version->record.is_released || !version->has_path() || version->position >= position)
+        continue;
+      if (!std::exchange(version->is_listed, true) || is_all)
+        released_versions.emplace_back(version, version->record.path);
+    }
+  };
+  for (const Segment& segment : segments_) add_versions(segment.versions);
+  add_versions(new_versions_);
+  return released_versions;
+}
+
+OutputRecord OutputCatalog::get_record(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  return version.record;
+}
+
+OutputCatalog::Sources OutputCatalog::find_sources(const Version& version) {
+  Sources sources{!has_later_version(version), {}, {}};
+  const std::scoped_lock lock(*monitor_);
+  if (!version.record.is_released) return {};
+  sources.replaced_members = version.replaced_members;
+  for (const auto& [path, link] : version.links) {
+    const VersionPointer later_version = find_source(path, UINT64_MAX).first;
+    const auto entry = links_.find(path);
+    if (entry != links_.end() && (!later_version || later_version->position < entry->second.position))
+      sources.link_paths.emplace(link.member_name, path);
+  }
+  return sources;
+}
+
+bool OutputCatalog::set_copies(Version& version, const OutputRecord& record) {
+  const std::scoped_lock lock(*monitor_);
+  if (!version.record.is_released) return false;
+  const std::uint64_t end_position = version.record.end_position;
+  version.record = record;
+  version.record.end_position = end_position;
+  version.has_copies = version.is_changed = version.is_placed = true;
+  return true;
 }
 
 void OutputCatalog::release_copies(Version& version) {
@@ -344,6 +401,15 @@ void OutputCatalog::update_packs(std::span<const Pack> packs, bool are_others_in
   replace_packs(table);
 }
 
+void OutputCatalog::invalidate_copies() {
+  const std::scoped_lock lock(*monitor_);
+  for (const auto& [target, history] : histories_) {
+    for (const auto& [position, version] : history.versions) {
+      for (const Pack& pack : version->record.packs) unverified_packs_.insert(pack.id);
+    }
+  }
+}
+
 void OutputCatalog::replace_packs(const PackTable& packs) {
   if (packs.empty()) return;
   for (const Segment& segment : segments_) {
@@ -370,7 +436,7 @@ void OutputCatalog::end_nested_versions(const Version& store) {
   for (auto history = histories_.upper_bound(store.target);
        history != histories_.end() && files::is_within(history->first.native(), store.target.native()); ++history) {
     for (const auto& [position, nested] : history->second.versions) {
-      if (position >= store.position || !nested->has_copies || nested->record.end_position != 0) continue;
+      if (position >= store.position || !nested->is_in_checkpoints() || nested->record.end_position != 0) continue;
       nested->record.end_position = store.position;
       nested->is_changed = true;
     }
@@ -391,14 +457,13 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
     }
     for (const Path& path : link_paths) remove_link(path, version->position);
 
-    if (version->record.is_directory()) end_nested_versions(*version);
+    if (version->record.is_directory() && version->record.base_stamp.empty()) end_nested_versions(*version);
 
     auto& history = histories_.at(version->target).versions;
     const auto entry = history.find(version->position);
     if (entry == history.begin()) continue;
     Version& previous = *std::prev(entry)->second;
-    if (previous.record.is_released) take_copies(previous);
-    if (previous.has_copies && previous.record.end_position == 0) {
+    if (previous.is_in_checkpoints() && previous.record.end_position == 0) {
       previous.record.end_position = version->position;
       previous.is_changed = true;
     }

@@ -17,7 +17,7 @@ std::vector<std::vector<storage::OutputRecord>> read_catalog(
     const storage::Manifest& manifest, const std::function<std::string(const storage::Blob&)>& read_blob);
 
 /// Node 0's list of the versions of output files. It orders the versions of each path, and stores in every checkpoint
-/// those that still have copies. The stored list consists of segments, of which only the changed ones are rewritten.
+/// those that have a path. The stored list consists of segments, of which only the changed ones are rewritten.
 /// It also follows the removals, renames and links of code outside tasks: a version keeps its copies while it has a
 /// path. Thread-safe, but only one thread may call the functions for checkpoints.
 class OutputCatalog {
@@ -37,6 +37,7 @@ class OutputCatalog {
     std::uint64_t change_position = 0;                     ///< Where it last gained or lost a path.
     bool was_linked = false;
     bool is_placed = false;  ///< The real path has had it, or the checkpoints that need it have got it.
+    bool is_listed = false;  ///< By list_released_versions().
 
     [[nodiscard]] storage::OutputRecord get_record() const;
     [[nodiscard]] bool has_path() const { return record.end_position == 0 || !links.empty(); }
@@ -44,10 +45,19 @@ class OutputCatalog {
   };
   using VersionPointer = std::shared_ptr<Version>;
 
+  /// The paths at which node 0's machine has the content of a version.
+  struct Sources {
+    bool has_own_path = false;
+    std::set<std::string> replaced_members;
+    std::map<std::string, Path> link_paths;  ///< By member name, which is empty for a file.
+    bool operator==(const Sources&) const = default;
+  };
+
   /// `options` must outlive this object.
   OutputCatalog(Platform& platform, const StorageClientOptions& options);
 
-  /// The program's changes in a resumed `record` are dropped, since the fast-forward has made them again.
+  /// The program's changes in a resumed `record` are dropped, since the fast-forward has made them again. Without
+  /// `has_copies`, the checkpoints keep the attributes of a `record` with `is_released`.
   VersionPointer add_version(const Path& target, storage::OutputRecord record, bool has_copies);
   /// Returns the records of the versions that `changes` need restored, each with links to those locations.
   std::vector<storage::OutputRecord> apply_changes(std::span<const files::OutputChange> changes);
@@ -71,10 +81,17 @@ class OutputCatalog {
   bool is_published(const Version& version);
   void set_delivery(Version& version, const storage::DeliveryMark& mark, std::uint64_t file_system_id);
   std::uint64_t get_file_system_id(const Version& version);
-  /// The checkpoints keep the attributes in `record`, which is that of the resumed `version` without copies.
-  void keep_released_record(Version& version, const storage::OutputRecord& record);
-  /// The next checkpoint no longer references the copies of `version`.
+  /// The next checkpoint no longer references `version` or its copies.
   void release_copies(Version& version);
+  /// The next checkpoint has only the attributes of `version`, which is published on a shared file system.
+  void mark_shared(Version& version);
+  /// Returns the versions before `position` that have a path but no copies, with their OutputRecord::path. Without
+  /// `is_all`, those of earlier calls are left out.
+  std::vector<std::pair<VersionPointer, std::string>> list_released_versions(std::uint64_t position, bool is_all);
+  storage::OutputRecord get_record(const Version& version);
+  Sources find_sources(const Version& version);
+  /// Gives the released `version` the content of `record`. Returns false if the catalog has forgotten it meanwhile.
+  bool set_copies(Version& version, const storage::OutputRecord& record);
   /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a
   /// checkpoint needs them. Does the same for the earlier versions that have lost all paths. Returns their packs.
   std::vector<storage::Pack> release_superseded_copies(const Version& version);
@@ -91,6 +108,8 @@ class OutputCatalog {
   void add_segment(const storage::OutputSegment& segment, std::vector<VersionPointer> versions);
   /// `packs` have the required copies. Unless `are_others_intact`, the next checkpoint repairs the other resumed packs.
   void update_packs(std::span<const storage::Pack> packs, bool are_others_intact);
+  /// The next checkpoint verifies the copies of all versions.
+  void invalidate_copies();
   std::vector<storage::OutputSegment> write_segments(std::uint64_t position, storage::ReplicatedStore& store,
                                                      storage::PackReplicator& replicator, storage::PackWriter& writer);
 

@@ -84,7 +84,41 @@ void write_members(Disk& disk, const Path& directory, std::span<const MemberEntr
   });
 }
 
+/// Lists the packs of `blob` in `record`, with only their ids.
+Blob add_pack_ids(Blob blob, OutputRecord& record) {
+  for (const Block& block : blob) {
+    if (record.packs.empty() || record.packs.back().id != block.pack) record.packs.emplace_back().id = block.pack;
+  }
+  return blob;
+}
+
 }  // namespace
+
+Blob append_file(PackWriter& writer, File& file, OutputRecord& record) {
+  Blob content;
+  const std::uint64_t size = file.get_size();
+  for (std::uint64_t offset = 0; offset < size; offset += max_block_bytes) {
+    const std::string bytes = file.read(offset, max_block_bytes);
+    if (bytes.empty()) break;  // The file has been truncated meanwhile.
+    content.push_back(writer.append_block(bytes, compute_checksum(bytes)));
+    writer.replicate_full_packs();
+  }
+  return add_pack_ids(std::move(content), record);
+}
+
+void append_members(PackWriter& writer, std::span<const std::string> names, OutputRecord& record,
+                    const std::function<std::unique_ptr<File>(const std::string& name)>& open_member) {
+  std::vector<MemberEntry> members;
+  std::uint64_t part_bytes = 0;
+  for (const std::string& name : names) {
+    members.push_back({name, append_file(writer, *open_member(name), record)});
+    part_bytes += get_total_size(members.back().content);
+    // A part is the unit of delivery.
+    if (part_bytes < max_pack_bytes && &name != &names.back()) continue;
+    record.parts.push_back(add_pack_ids(writer.append_blob(encode(std::exchange(members, {}))), record));
+    part_bytes = 0;
+  }
+}
 
 void set_recorded_time(const OutputRecord& record, const Path& path) {
   if (record.modification_time == 0) return;

@@ -1,9 +1,10 @@
-// Turns the replicated copies of an output into files. Failures of the disk are thrown as std::system_error.
+// Turns an output into replicated copies, and those into files. Failures of the disk are thrown as std::system_error.
 #pragma once
 
 #include <functional>
 #include <span>
 
+#include "checkpoint/pack_writer.hpp"
 #include "output/output_record.hpp"
 
 namespace reprise::output {
@@ -11,6 +12,13 @@ namespace reprise::output {
 /// Passes the content of each block of `blob` to `consume`, in order.
 using BlockReader =
     std::function<void(const storage::Blob& blob, const std::function<void(std::string_view)>& consume)>;
+
+// These two list the packs in `record.packs`, with only their ids.
+/// Returns the content of `file`.
+storage::Blob append_file(storage::PackWriter& writer, File& file, storage::OutputRecord& record);
+/// Adds the files `names` of a directory to `record.parts`.
+void append_members(storage::PackWriter& writer, std::span<const std::string> names, storage::OutputRecord& record,
+                    const std::function<std::unique_ptr<File>(const std::string& name)>& open_member);
 
 /// The number of pieces in which `record` can be restored concurrently.
 inline std::size_t count_pieces(const storage::OutputRecord& record) {

@@ -116,7 +116,8 @@ Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_dire
 
 std::unique_ptr<File> create_member(Disk& disk, const Path& directory, const std::string& name) {
   const Path path = directory / name;
-  if (Path(name).has_parent_path()) disk.create_directory(path.parent_path());
+  Path parent = directory;
+  for (const Path& component : Path(name).parent_path()) disk.create_directory(parent /= component);
   return disk.open_file(path, OpenMode::replace);
 }
 

@@ -13,7 +13,7 @@ namespace reprise::output {
 /// a directory that is no Zarr store.
 Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_directory);
 
-/// Creates the file `name` in `directory`, and its subdirectory if it has one.
+/// Creates the file `name` in `directory`, and its subdirectories.
 std::unique_ptr<File> create_member(Disk& disk, const Path& directory, const std::string& name);
 /// Creates `directory` if it is missing. Syncs nothing.
 void write_directory_part(Disk& disk, const Path& directory, const DirectoryPart& part);

@@ -82,8 +82,10 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   auto segments = read_catalog(manifest, [&](const Blob& blob) { return store.read_blob(packs, blob); });
   std::vector<DeliveryMark> marks;
   for (const auto& records : segments) {
-    for (const OutputRecord& record : records)
-      record.history_stamp.empty() ? marks.push_back(record.delivery) : histories_.note_history(record);
+    for (const OutputRecord& record : records) {
+      if (!record.history_stamp.empty()) histories_.note_history(record);
+      if (record.history_stamp.empty() && !record.is_shared) marks.push_back(record.delivery);
+    }
   }
   log_.resume_log(marks);
   const bool is_other_disk = std::ranges::any_of(marks, [this](const DeliveryMark& mark) {
@@ -91,6 +93,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   });
 
   std::vector<VersionPointer> copied_versions;
+  std::vector<VersionPointer> history_bases;
   std::vector<std::pair<VersionPointer, OutputRecord>> released_versions;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     // After a resume from an older checkpoint, the tasks that follow it write their files again.
@@ -106,9 +109,12 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       const bool has_copies = !record.is_released && (record.packs.empty() || !store.is_released(record.packs.front()));
       if (has_copies && !log_.has_mark(record.delivery)) record.delivery = {};
       const Path target = context_.disk.resolve_path(record.path);
-      const VersionPointer& version = versions.emplace_back(catalog_.add_version(target, record, has_copies));
+      OutputRecord entry = record;
+      entry.is_released = !has_copies && record.base_stamp.empty() && context_.location != OutputLocation::local;
+      const VersionPointer& version = versions.emplace_back(catalog_.add_version(target, std::move(entry), has_copies));
       if (!has_copies) catalog_.mark_placed(*version);
-      if (context_.location == OutputLocation::local) continue;
+      if (!record.base_stamp.empty() && has_copies) history_bases.push_back(version);
+      if (context_.location == OutputLocation::local || record.is_shared || !record.base_stamp.empty()) continue;
       has_copies ? copied_versions.push_back(version) : released_versions.push_back({version, std::move(record)});
     }
     if (index < manifest.output_segments.size() && !is_reduced)
@@ -116,9 +122,10 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   }
   histories_.check_branch();
   apply_program_changes(true);
+  restore_history_bases(history_bases);
   restore_outdated_outputs(copied_versions);
   if (is_other_disk && has_later_checkpoint(context_.options.resume_record.value())) files::report_forgotten_outputs();
-  for (auto& [version, record] : released_versions) resume_released_version(version, std::move(record));
+  for (const auto& [version, record] : released_versions) resume_released_version(version, record);
   verify_versions(copied_versions);
   histories_.verify_stores(store);
   has_catalog_ = true;
@@ -176,21 +183,38 @@ void OutputPublisher::restore_outdated_outputs(std::vector<VersionPointer>& unve
   }
 }
 
-void OutputPublisher::resume_released_version(const VersionPointer& version, OutputRecord record) {
+void OutputPublisher::resume_released_version(const VersionPointer& version, const OutputRecord& record) {
   if (record.end_position != 0 || catalog_.has_later_version(*version)) return;
   const bool has_mark = log_.has_mark(record.delivery);
   // The last deliveries of an invocation follow its final checkpoint, which therefore lacks their marks.
   const bool was_delivered_here =
       has_mark || (record.delivery.disk_token.empty() && !record.is_released && log_.has_deliveries());
   const bool is_present = context_.disk.exists(version->target);
-  if (was_delivered_here && !is_present) return;
-  if (!has_mark) record.delivery = {};
-  catalog_.keep_released_record(*version, record);
+  if (was_delivered_here && !is_present) return catalog_.release_copies(*version);
+  catalog_.set_delivery(*version, has_mark ? record.delivery : DeliveryMark{}, record.file_system_id);
   if (!is_present) {
     files::report_missing_output(version->target, record.size, record.mode);
   } else if (!has_mark) {
     add_unsynced_version(version, true);
   }
+}
+
+// A store with later records differs from its base, so the last record of the base decides.
+void OutputPublisher::restore_history_bases(std::span<const VersionPointer> bases) {
+  for (const VersionPointer& base : bases) {
+    const std::optional<OutputRecord> record = catalog_.get_current_record(*base);
+    if (!record) continue;
+    catalog_.begin_publication(*base);
+    const history::RecordStamp stamp = history::decode_stamp(record->base_stamp);
+    histories_.add_base(base->target, stamp);
+    if (!record->delivery.disk_token.empty() && log_.is_on_file_system(base->target, record->file_system_id)) continue;
+    if (history::HistoryStore(context_.disk, base->target).has_record(stamp)) {
+      add_unsynced_version(base, true);
+    } else {
+      pool_.submit_job([this, base](ReplicatedStore& store) { verify_version(store, base); });
+    }
+  }
+  if (!bases.empty()) pool_.finish_jobs();
 }
 
 void OutputPublisher::restore_links(ReplicatedStore& store, const OutputRecord& record) {
@@ -270,7 +294,8 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
       catalog_.mark_placed(*version);
     deliver_if_overtaken(version);
     // An older epoch may have crashed before syncing its rename.
-    if (!is_delivered) add_unsynced_version(version, !context_.is_shared(record->path, target));
+    if (!is_delivered)
+      add_unsynced_version(version, !record->base_stamp.empty() || !context_.is_shared(record->path, target));
     return;
   }
   resolve_output_path(disk, record->path, record->is_directory());  // Refuses to replace a path of another type.
@@ -340,6 +365,7 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   if (report.is_replicated) inherit_mode(target, report.record);
   if (report.is_replicated && report.record.modification_time == 0)
     report.record.modification_time = files::find_output_time("", report.record.position);
+  report.record.is_released = report.record.is_shared = !report.is_replicated;
   const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
   // Until their delivery ends, the real file is an older version than the checkpoints after these have.
   if (const VersionPointer previous = catalog_.find_unplaced_predecessor(*version)) {
@@ -390,7 +416,8 @@ void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, 
     context_.directories.remove_entry(get_staging_path(delivery.version).parent_path());
   } else {
     rename_version(store, delivery.version, delivery.record.is_directory() ? delivery.member_count.load() : 0);
-    add_unsynced_version(delivery.version, !context_.is_shared(delivery.record.path, delivery.version->target));
+    add_unsynced_version(delivery.version, !delivery.record.base_stamp.empty() ||
+                                               !context_.is_shared(delivery.record.path, delivery.version->target));
   }
   add_progress(delivery, delivery.record.size);
   remove_markers(--open_delivery_count_ == 0 ? kept_marker_count_ : max_marker_count);
@@ -502,7 +529,7 @@ void OutputPublisher::sync_outputs() {
   const std::optional<DeliveryMark> mark = needs_mark ? log_.write_mark() : std::nullopt;
   std::map<Path, std::uint64_t> file_system_ids;  // By directory.
   for (const auto& [version, should_keep_copies] : versions) {
-    if (!should_keep_copies) catalog_.release_copies(*version);
+    if (!should_keep_copies) catalog_.mark_shared(*version);
     if (!should_keep_copies || !mark) continue;
     const auto [entry, is_new] = file_system_ids.try_emplace(version->target.parent_path());
     if (is_new) entry->second = log_.identify_file_system(version->target);

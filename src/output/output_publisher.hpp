@@ -42,6 +42,10 @@ class OutputPublisher {
   HistoryPublisher& get_histories() { return histories_; }
   /// Blocks until no history shows a record of an earlier epoch that this one has not repeated.
   void truncate_histories(bool is_final);
+  /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
+  void apply_program_changes(bool is_first_call = false);
+  /// This machine has `version` at its path, and the next sync_outputs() notes that.
+  void add_unsynced_version(const OutputCatalog::VersionPointer& version, bool should_keep_copies);
   /// Must be called before the destructor.
   void cancel();
 
@@ -60,16 +64,16 @@ class OutputPublisher {
   /// Records the mode of the file that `record` replaces, which another machine does not have.
   void inherit_mode(const Path& target, storage::OutputRecord& record);
   void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
-  /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
-  void apply_program_changes(bool is_first_call = false);
   /// Starts to restore those of `versions` that are missing or differ.
   void verify_versions(std::span<const VersionPointer> versions);
   /// Gives the checkpoint's outputs that have no copies their versions back, where the run has replaced them. Under
   /// OutputLocation::local, adds those with copies to `unverified_versions`.
   void restore_outdated_outputs(std::vector<VersionPointer>& unverified_versions);
   /// `record` is that of the resumed `version`, whose copies the success of an earlier invocation has released. Unless
-  /// the user has removed the file, the catalog keeps its attributes, for a later rank 0 whose machine lacks it.
-  void resume_released_version(const VersionPointer& version, storage::OutputRecord record);
+  /// the user has removed the file, the catalog keeps its attributes, and the OutputReplicator its content.
+  void resume_released_version(const VersionPointer& version, const storage::OutputRecord& record);
+  /// Blocks until this machine has the records in those of `bases` that it has not had before.
+  void restore_history_bases(std::span<const VersionPointer> bases);
   /// Writes the files of `record.links`.
   void restore_links(storage::ReplicatedStore& store, const storage::OutputRecord& record);
   /// Under OutputLocation::local, delivers the outputs that the program or its tasks use on this machine.
@@ -93,7 +97,6 @@ class OutputPublisher {
   /// `hash` is as for files::prepare_publication().
   void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count,
                       std::optional<std::uint64_t> hash = std::nullopt);
-  void add_unsynced_version(const VersionPointer& version, bool should_keep_copies);
   [[nodiscard]] Path get_staging_path(const VersionPointer& version) const;
   void remove_markers(std::size_t kept_count);
 

@@ -55,11 +55,17 @@ struct OutputRecord {
   std::uint64_t file_system_id = 0;  ///< Of its delivery, from DeliveryLog. 0 in a record of version 0.4.0.
   std::vector<ProgramMode> program_modes{};
   bool is_mode_explicit = false;  ///< The task has set `mode`, so it holds even if it is the default one.
-  /// It has no content: a successful invocation has released the copies, so only the disk of `delivery` has the file.
+  /// It has no content. Unless `is_shared`, a successful invocation has released the copies, so only the disk of
+  /// `delivery` has the file.
   bool is_released = false;
   std::uint64_t modification_time = 0;  ///< In nanoseconds: that of its launch, or the one that its task has set, or 0.
   /// Set for a record of the history at `path`, and with `is_released` for a mark. See HistoryPublisher.
   std::string history_stamp{};
+  /// With `is_released`: it has had no copies since its publication, on a file system that all machines of its epoch
+  /// saw.
+  bool is_shared = false;
+  /// Set for the base of a history: a copy of its store up to the record with this stamp. See OutputReplicator.
+  std::string base_stamp{};
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -68,7 +74,7 @@ struct OutputRecord {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
                     self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit,
-                    self.is_released, self.modification_time, self.history_stamp);
+                    self.is_released, self.modification_time, self.history_stamp, self.is_shared, self.base_stamp);
   }
 };
 

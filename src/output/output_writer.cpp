@@ -34,25 +34,6 @@ bool call_if_present(const std::function<void()>& operation) {
   }
 }
 
-/// Lists the packs of `blob` in `record`, with only their ids.
-Blob add_pack_ids(Blob blob, OutputRecord& record) {
-  for (const Block& block : blob) {
-    if (record.packs.empty() || record.packs.back().id != block.pack) record.packs.emplace_back().id = block.pack;
-  }
-  return blob;
-}
-
-Blob append_file(PackWriter& writer, File& file) {
-  Blob content;
-  const std::uint64_t size = file.get_size();
-  for (std::uint64_t offset = 0; offset < size; offset += max_block_bytes) {
-    const std::string bytes = file.read(offset, max_block_bytes);
-    content.push_back(writer.append_block(bytes, compute_checksum(bytes)));
-    writer.replicate_full_packs();
-  }
-  return content;
-}
-
 }  // namespace
 
 OutputWriter::OutputWriter(OutputContext& context)
@@ -127,18 +108,10 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
 }
 
 void OutputWriter::replicate_output(PackWriter& writer, const StagedOutput& output, OutputRecord& record) {
-  if (!record.is_directory()) record.content = add_pack_ids(append_file(writer, *open_staged_file(output)), record);
-  std::vector<MemberEntry> members;
-  std::uint64_t part_bytes = 0;
-  for (const std::string& name : output.member_names) {
-    const Blob content = append_file(writer, *context_.disk.open_file(output.staging_path / name, OpenMode::read));
-    members.push_back({name, add_pack_ids(content, record)});
-    part_bytes += get_total_size(content);
-    // A part is the unit of delivery.
-    if (part_bytes < max_pack_bytes && &name != &output.member_names.back()) continue;
-    record.parts.push_back(add_pack_ids(writer.append_blob(encode(std::exchange(members, {}))), record));
-    part_bytes = 0;
-  }
+  if (!record.is_directory()) record.content = append_file(writer, *open_staged_file(output), record);
+  append_members(writer, output.member_names, record, [&](const std::string& name) {
+    return context_.disk.open_file(output.staging_path / name, OpenMode::read);
+  });
 }
 
 std::unique_ptr<File> OutputWriter::open_staged_file(const StagedOutput& output) {
