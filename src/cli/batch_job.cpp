@@ -13,6 +13,8 @@
 namespace reprise::cli {
 namespace {
 
+constexpr const char* job_commands_name = "job-commands";
+
 /// Splits `text` at its last colon.
 std::pair<std::string, std::string> split_suffix(const std::string& text) {
   const std::size_t separator = text.rfind(':');
@@ -57,6 +59,25 @@ bool has_saved_own_branch(const JobProgress& progress, const RunOptions& options
          !(options.is_changed_program_accepted && (progress.has_several_commands || progress.has_finished));
 }
 
+std::string format_job_command(const RunOptions& options) {
+  return split_suffix(options.job_id).first + ' ' + get_command_key(options.command_id);
+}
+
+bool is_job_command_recorded(const RunOptions& options) {
+  std::ifstream file(Path(options.run_directory) / job_commands_name);
+  for (std::string line; std::getline(file, line);) {
+    if (line == format_job_command(options)) return true;
+  }
+  return false;
+}
+
+/// Whether an earlier start has run this command, and a later command of the job has overwritten its run. A command
+/// whose arguments vary from start to start has no record, and continues the job's run.
+bool is_overwritten_command(const JobProgress& progress, const RunOptions& options) {
+  return !options.is_resume && !progress.command_keys.contains(get_command_key(options.command_id)) &&
+         is_job_command_recorded(options);
+}
+
 bool has_reported_checkpoint(const Path& run_directory) {
   const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
   return status.is_object() && status.value("last_acknowledged_position", std::uint64_t{0}) != 0;
@@ -73,6 +94,7 @@ void JobProgress::merge(const JobProgress& other) {
     has_finished = false;
   }
   has_finished |= other.saved_epoch == saved_epoch && other.has_finished;
+  command_keys.insert(other.command_keys.begin(), other.command_keys.end());
   has_saved |= other.has_saved;
   has_several_commands |= other.has_several_commands;
   has_other_state |= other.has_other_state;
@@ -110,8 +132,10 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
         progress.has_finished = (progress.has_finished && state.lineage->epoch == progress.saved_epoch) ||
                                 (record && is_at_end(record->id.kind));
         progress.saved_epoch = state.lineage->epoch;
-        progress.saved_command_id = list_job_commands(state.lineage->commands, job_id).back();
+        progress.saved_command_id = state.lineage->commands.back().id;
       }
+      for (const RunCommand& command : state.lineage->commands)
+        progress.command_keys.insert(get_command_key(command.id));
     } else {
       progress.has_other_state |= !state.run.run_id.empty();
     }
@@ -119,9 +143,15 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
   return progress;
 }
 
+void record_job_command(const RunOptions& options) {
+  if (options.job_id.empty() || options.is_resume || is_job_command_recorded(options)) return;
+  std::ofstream(Path(options.run_directory) / job_commands_name, std::ios::app) << format_job_command(options) << '\n';
+}
+
 void apply_job_progress(const JobProgress& progress, std::size_t node_count, RunOptions& options) {
   if (progress.has_saved) {
     if (!options.resume_name.empty() && !has_saved_own_branch(progress, options)) return;
+    if (is_overwritten_command(progress, options)) return;
     options.is_resume = true;
     options.is_overwrite = options.may_start_over = false;
     options.resume_name.clear();

@@ -35,6 +35,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   apply_job_progress(read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory),
                      nodes.size(), options);
   const std::vector<DirectoryLock> locks = prepare_run_directory(options, true);
+  record_job_command(options);
   if (std::exchange(options.is_overwrite, false)) delete_earlier_run(options);
   const auto extra_directories = list_extra_directories(options.run_directory, 0, nodes.size(), false);
   const std::string secret = generate_secret();

@@ -6,6 +6,9 @@
 
 namespace reprise::cli {
 
+/// In the directory of a node that has joined.
+inline constexpr const char* host_list_file_name = "host-list";
+
 struct JoinedRun {
   cluster::HostList host_list;
   NodeId id = 0;

@@ -6,11 +6,14 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 
+#include "checkpoint/replica_placement.hpp"
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/host_list.hpp"
 #include "cli/network_interface.hpp"
+#include "cli/recorded_membership.hpp"
 #include "cli/remote_launcher.hpp"
 #include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
@@ -67,6 +70,34 @@ void restore_node_indices(std::vector<Address>& nodes, const Path& run_directory
   }
 }
 
+/// Adds the hosts beyond `--nodes` that the checkpoint or the outputs of the earlier run may depend on. If the host
+/// list lacks some of them, the agents must find the checkpoint that the launcher has recorded.
+void add_checkpoint_hosts(RemotePlan& plan) {
+  RunOptions& options = plan.options;
+  const bool is_next_start = is_requeued(options.job_id);
+  if (!(options.is_resume || is_next_start) || !options.checkpoint_directory.empty()) return;
+  const auto membership = read_recorded_membership(options.run_directory);
+  if (!membership) return;
+  const std::vector<std::string> omitted_hosts = list_omitted_hosts(*membership, plan.nodes, options.run_directory);
+  const std::size_t copy_count =
+      std::min(std::set(membership->hosts.begin(), membership->hosts.end()).size(), storage::replication_factor);
+  const std::size_t active_count = plan.nodes.size() - options.spare_count;
+  for (const std::string& entry : plan.hosts) {
+    const Address address = assign_hosts({entry}, 1).front();
+    const bool is_needed =
+        omitted_hosts.size() >= copy_count || is_next_start || address.host == membership->hosts.at(0);
+    if (is_needed && !options.is_sequential && std::ranges::count(omitted_hosts, address.host) != 0 &&
+        std::ranges::count(plan.nodes, address.host, &Address::host) == 0)
+      plan.nodes.push_back(address);
+  }
+  // A job keeps the size that `reprise resize` has given it.
+  const std::size_t earlier_active_count =
+      std::min<std::size_t>(membership->active_count, plan.nodes.size() - options.spare_count);
+  options.spare_count = plan.nodes.size() - std::max(active_count, is_next_start ? earlier_active_count : 0);
+  options.expected_checkpoint = {membership->epoch, membership->task_count,
+                                 list_omitted_hosts(*membership, plan.nodes, options.run_directory)};
+}
+
 int run_remote_nodes(RemotePlan plan) {
   RunOptions& options = plan.options;
   check_report_path(options);
@@ -79,6 +110,7 @@ int run_remote_nodes(RemotePlan plan) {
   JobProgress job_progress = read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory);
   apply_job_progress(job_progress, plan.nodes.size(), options);
   const std::vector<DirectoryLock> locks = prepare_run_directory(options, false);
+  record_job_command(options);
   if (options.is_resume) restore_node_indices(plan.nodes, options.run_directory);
 
   SetupRequest& request = plan.request;
@@ -155,6 +187,7 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
       options.is_sequential ? 1 : launch_options.node_count.value_or(hosts.size() - spare_count);
   plan.nodes = assign_hosts(hosts, active_count + spare_count);
   plan.hosts = std::move(hosts);
+  add_checkpoint_hosts(plan);
   return run_remote_nodes(std::move(plan));
 }
 

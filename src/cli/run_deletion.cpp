@@ -9,6 +9,7 @@
 #include "checkpoint/stored_state.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "cli/collected_files.hpp"
+#include "cli/node_join.hpp"
 #include "cli/run_directory.hpp"
 #include "files/server/version_journal.hpp"
 #include "output/temporary_directories.hpp"
@@ -140,7 +141,8 @@ std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const c
     const std::string name = path.filename();
     // The agent and its recorder already use these.
     const bool is_in_use = name == lock_file_name || name.find("status.json") != std::string::npos || name == "tls" ||
-                           name == trash_directory_name || std::ranges::count(storage::state_copy_names, name) != 0;
+                           name == host_list_file_name || name == trash_directory_name ||
+                           std::ranges::count(storage::state_copy_names, name) != 0;
     if (!is_in_use) discard_path(path, trash_directories[0]);
   }
   disk.sync_directory(node_directory);

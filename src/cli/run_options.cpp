@@ -81,6 +81,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.overwritten_run_ids = options.overwritten_run_ids;
   agent.may_start_over = options.may_start_over;
   agent.resumed_run_id = options.resumed_run_id;
+  agent.expected_checkpoint = options.expected_checkpoint;
   agent.resume_name = options.resume_name;
   agent.standard_output_path = read_standard_output_path();
   agent.kept_checkpoint_count = options.kept_checkpoint_count;

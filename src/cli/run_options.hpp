@@ -38,6 +38,7 @@ struct RunOptions {
   std::string job_id;
   std::string command_id;      ///< A launcher generates it before apply_job_progress() changes the options.
   std::string resumed_run_id;  ///< Set by apply_job_progress().
+  cluster::ExpectedCheckpoint expected_checkpoint;
   std::vector<std::string> overwritten_run_ids;  ///< Set by delete_earlier_run().
   std::optional<double> checkpoint_interval_seconds;
   std::string standby = "auto";

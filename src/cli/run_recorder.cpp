@@ -36,6 +36,8 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
       nodes_(std::move(nodes)),
       status_directory_(std::move(status_directory)),
       previous_hosts_(read_recorded_hosts(status_directory_)),
+      is_launcher_(is_launcher),
+      membership_(is_launcher ? read_recorded_membership(status_directory_) : std::nullopt),
       printer_(status_directory_, is_launcher, options_) {
   std::ifstream previous_file(status_directory_ / "status.json");
   const Json previous = Json::parse(previous_file, nullptr, false);
@@ -115,7 +117,26 @@ void RunRecorder::handle(const cluster::RunStatus& status) {
   // A running epoch may have resumed from an older checkpoint. Another agent's outcome may overtake the last status.
   if (status_.state != "running" || (outcome_ && status.epoch >= status_.epoch))
     status_.last_acknowledged_position = position;
+  if (is_launcher_ && status_.has_own_checkpoint) record_membership();
   write_status();
+}
+
+const std::string& RunRecorder::get_host(NodeId id) const {
+  if (id < nodes_.size()) return nodes_[id].host;
+  const auto name = added_hosts_.find(id);
+  return name != added_hosts_.end() ? name->second : status_.added_nodes.at(id - nodes_.size()).host;
+}
+
+void RunRecorder::record_membership() {
+  membership_ = {status_.epoch,
+                 status_.last_acknowledged_position,
+                 static_cast<std::uint32_t>(status_.active_nodes.size()),
+                 status_.active_nodes,
+                 {}};
+  const std::set<NodeId> drained_nodes(status_.drained_nodes.begin(), status_.drained_nodes.end());
+  std::ranges::copy_if(status_.spares, std::back_inserter(membership_->nodes),
+                       [&](NodeId id) { return !drained_nodes.contains(id); });
+  for (const NodeId id : membership_->nodes) membership_->hosts.push_back(get_host(id));
 }
 
 void RunRecorder::handle(const Diagnostics& diagnostics) {
@@ -163,11 +184,7 @@ int RunRecorder::finish() {
 void RunRecorder::write_status() {
   // Every node may write this at every checkpoint, so `reprise status` is left to build the list of nodes.
   Json hosts = Json::array();
-  for (const Address& address : nodes_) hosts.push_back(address.host);
-  for (const Address& address : status_.added_nodes) {
-    const auto name = added_hosts_.find(hosts.size());
-    hosts.push_back(name != added_hosts_.end() ? name->second : address.host);
-  }
+  for (NodeId id = 0; id < nodes_.size() + status_.added_nodes.size(); ++id) hosts.push_back(get_host(id));
   Json document{{"state", status_.state},
                 {"message", status_.message},
                 {"epoch", status_.epoch},
@@ -186,6 +203,7 @@ void RunRecorder::write_status() {
                                      {"adjacent_machine_count", losses->adjacent_machine_count},
                                      {"failure_domains", losses->failure_domains}};
   }
+  if (membership_) document[recorded_membership_key] = nlohmann::json(*membership_);
   if (checkpoint_time_ != 0) document["checkpoint_time"] = checkpoint_time_;
   document["progress"] = encode_progress(progress_.steps);
   document["load_percents"] = progress_.load_percents;

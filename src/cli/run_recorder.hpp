@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cli/output_printer.hpp"
+#include "cli/recorded_membership.hpp"
 #include "cli/run_options.hpp"
 #include "cluster/events.hpp"
 
@@ -43,6 +44,8 @@ class RunRecorder {
   void handle(const Diagnostics& diagnostics);
   void handle(const cluster::Outcome& outcome);
   void print_progress(const cluster::Progress& progress);
+  [[nodiscard]] const std::string& get_host(NodeId id) const;
+  void record_membership();
   void write_status();
   void write_report() const;
 
@@ -51,6 +54,8 @@ class RunRecorder {
   std::map<NodeId, std::string> added_hosts_;
   Path status_directory_;
   std::vector<std::string> previous_hosts_;  ///< Their disks hold the run until this command has started it.
+  const bool is_launcher_;
+  std::optional<RecordedMembership> membership_;  ///< Only a launcher records it.
   OutputPrinter printer_;
   cluster::RunStatus status_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();

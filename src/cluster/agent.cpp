@@ -13,12 +13,8 @@
 namespace reprise::cluster {
 namespace {
 
-/// The other nodes restore the checkpoint and rebuild its copies meanwhile. Slurm kills a process 30 s after SIGTERM.
-constexpr Duration last_copy_service_time = std::chrono::seconds(20);
-/// After SIGTERM, a node that has not been drained by then leaves as a failed one.
-constexpr Duration drain_timeout = std::chrono::seconds(25);
-/// The same for an active node that must leave time for `last_copy_service_time`.
-constexpr Duration handover_timeout = std::chrono::seconds(8);
+/// After SIGTERM, an agent that may hold the last copies of a file waits so long for an epoch that could rebuild them.
+constexpr Duration last_copy_epoch_timeout = std::chrono::seconds(60);
 
 /// The state of an agent that is in an epoch.
 struct Participation {
@@ -60,12 +56,6 @@ class Agent {
     return {0, is_refused_ ? 1 : stopped_exit_status, !is_refused_, exit_message_, {}, {}};
   }
 
-  /// Call after run(). Returns null unless the run continues without this node, and may need its copies.
-  std::unique_ptr<StorageServer> take_needed_storage_server() {
-    const bool is_needed = may_hold_last_copies_ && !std::holds_alternative<Shutdown>(state_) && exit_message_.empty();
-    return is_needed ? std::move(node_.storage_server) : nullptr;
-  }
-
  private:
   Participation* find_participation() { return std::get_if<Participation>(&state_); }
 
@@ -104,6 +94,14 @@ class Agent {
       if (state.is_membership_committed) reply.added_nodes = state.history.membership.added_nodes;
     } else if (request->added_nodes.empty()) {
       reply.added_nodes = config_.added_nodes;
+    } else if (const Membership& membership = node_.state.history.membership;
+               !has_other_host_list(config_, membership)) {
+      // A node gets its vote after its id has been committed.
+      reply.added_nodes = membership.added_nodes;
+      while (!reply.added_nodes.empty() &&
+             membership.non_voters.contains(config_.nodes.size() + reply.added_nodes.size() - 1))
+        reply.added_nodes.pop_back();
+      if (config_.is_overwrite || std::ranges::count(reply.added_nodes, request->added_nodes.front()) == 0) return;
     } else {
       return;
     }
@@ -125,11 +123,24 @@ class Agent {
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
     if (const auto* request = std::get_if<MembershipRequest>(&message)) return submit_request(*request);
-    if (const auto* refusal = std::get_if<JoinRefusal>(&message); refusal != nullptr && !node_.is_current) {
+    if (const auto* refusal = std::get_if<JoinRefusal>(&message);
+        refusal != nullptr && !node_.is_current && refusal->incarnation == node_.incarnation) {
       exit_message_ = refusal->message;
       is_refused_ = is_done_ = true;
       return;
     }
+    if (const auto* redirect = std::get_if<Redirect>(&message); redirect != nullptr && is_separate_run(*redirect)) {
+      exit_message_ = fmt::format(
+          "this machine has been drained from a run of the same command in other directories, which is still in "
+          "progress "
+          "on node {}. Give a separate run another secret or --port. To join that run, use its directories or --join",
+          redirect->coordinator);
+      is_refused_ = is_done_ = true;
+      return;
+    }
+    if (const auto* probe = std::get_if<Probe>(&message);
+        probe != nullptr && is_other_run(probe->run_id) && find_participation() != nullptr)
+      return;
     if (const auto* run = std::get_if<RunInProgress>(&message)) {
       node_.is_restart = true;
       if (!node_.is_current) node_.command_id = run->command_id;
@@ -140,6 +151,18 @@ class Agent {
     // A message that ends the participation is then handled by the search too.
     if (Participation* participation = find_participation()) handle_member_message(*participation, peer, message);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
+  }
+
+  /// Whether `invitation` would draw the first start of a run into one that this machine has left.
+  [[nodiscard]] bool is_separate_run(const Redirect& invitation) const {
+    return node_.state.history.run_id.empty() && invitation.argument_hash == config_.argument_hash &&
+           invitation.directory_hash != 0 && invitation.directory_hash != node_.hash_directories();
+  }
+
+  /// Whether `run_id` is that of a run which only shares the secret and some addresses with this agent's.
+  [[nodiscard]] bool is_other_run(const std::string& run_id) const {
+    const RunHistory& history = node_.state.history;
+    return node_.is_current && !run_id.empty() && run_id != history.run_id && !history.has_overwritten(run_id);
   }
 
   /// Whether the sender of `message` has received an outcome that this agent has missed, or belongs to another command.
@@ -199,7 +222,10 @@ class Agent {
   }
 
   void handle_lost_peer(const Peers::Delivery& loss) {
-    if (Participation* participation = find_participation()) participation->member.handle_lost_peer(loss.peer);
+    if (Participation* participation = find_participation()) {
+      if (!was_paused()) participation->member.record_exit(loss.peer);
+      participation->member.handle_lost_peer(loss.peer);
+    }
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss);
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer, loss.is_refused);
   }
@@ -244,22 +270,22 @@ class Agent {
     }
   }
 
-  /// An agent that is terminated alone waits for its drain. Without an epoch there is nothing to checkpoint.
+  /// A terminated agent stays in its epoch until that releases it or stops. Without an epoch, no copy can be rebuilt.
   void check_termination() {
-    const Participation* participation = find_participation();
     if (!node_.host.is_termination_requested() || std::holds_alternative<Shutdown>(state_)) return;
-    termination_time_ = std::min(termination_time_, node_.get_time());
-    if (participation != nullptr) {
+    if (const Participation* participation = find_participation()) {
       const EpochState& state = participation->member.get_state();
       may_hold_last_copies_ = !state.is_stopping && (may_hold_last_copies_ || state.are_copies_leaving);
-      if (state.is_stopping) return;
-      // A coordinator that has just begun its epoch has yet to count the signals.
-      is_done_ |= ++termination_tick_count_ > config_.get_heartbeats_per_timeout() &&
-                  node_.get_time() - termination_time_ >=
-                      (may_hold_last_copies_ && node_.state.rank ? handover_timeout : drain_timeout);
       return;
     }
-    if (++termination_tick_count_ > (node_.is_current ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
+    const Duration timeout = std::max((node_.is_current ? 2 : 1) * config_.failure_timeout,
+                                      may_hold_last_copies_ ? last_copy_epoch_timeout : Duration::zero());
+    if (++termination_tick_count_ * config_.get_heartbeat_interval() <= timeout) return;
+    if (may_hold_last_copies_) {
+      exit_message_ = fmt::format("stopped without a quorum; keep {}, which may hold the last copies of a checkpoint",
+                                  config_.directory);
+    }
+    is_done_ = true;
   }
 
   /// Returns why the command line of this agent does not fit the epoch of `start`.
@@ -286,7 +312,8 @@ class Agent {
       return;
     }
     const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
-    if (epoch < node_.state.promised_epoch || !(rank || is_spare)) return;
+    const bool is_bound = start.state.history.is_bound_by_promises(node_.get_overwritten_run_id());
+    if ((is_bound && epoch < node_.state.promised_epoch) || !(rank || is_spare)) return;
     if (auto message = find_command_conflict(start)) {
       exit_message_ = *std::move(message);
       is_refused_ = is_done_ = true;
@@ -338,7 +365,9 @@ class Agent {
                            !outcome.run_id.empty() && outcome.run_id == node_.state.history.run_id &&
                            outcome.epoch == node_.state.command_end.epoch;
     if (is_repeat) return node_.peers.send(peer, OutcomeAck{{config_.id}});
-    if (outcome.epoch < node_.state.last_epoch && node_.is_current) return node_.peers.send(peer, OutcomeAck{});
+    if ((outcome.epoch < node_.state.last_epoch && node_.is_current) ||
+        (is_other_run(outcome.run_id) && find_participation() != nullptr))
+      return node_.peers.send(peer, OutcomeAck{});
     begin_shutdown(outcome, {peer});
   }
 
@@ -363,7 +392,13 @@ class Agent {
       outcome.run_id = node_.state.history.run_id;
       begin_shutdown(outcome, {.source = {}, .members = std::move(members)});
     } else if (member.is_released() && !member.get_state().is_stopping) {
-      exit_message_ = node_.describe(config_.id) + " has been drained; the run continues on the other nodes";
+      exit_message_ =
+          node_.describe(config_.id) + " has been drained; the run continues on the other nodes, which have its data";
+      const RunHistory& history = member.get_state().history;
+      if (history.has_separate_outputs(config_) && history.former_coordinators.contains(config_.id)) {
+        exit_message_ += ". The output files here are incomplete; the complete ones go to " +
+                         node_.describe(member.get_active_nodes()[0].node);
+      }
       is_done_ = true;
     } else if (member.get_failure()) {
       const Failure& failure = *member.get_failure();
@@ -391,7 +426,6 @@ class Agent {
   Duration tick_time_ = last_tick_time_;
   std::string state_error_;
   std::string exit_message_;
-  Duration termination_time_ = Duration::max();
   std::uint32_t termination_tick_count_ = 0;  ///< Since this agent last entered or left an epoch.
   bool may_hold_last_copies_ = false;         ///< See EpochState::are_copies_leaving.
   bool is_refused_ = false;                   ///< `exit_message_` is an error.
@@ -401,12 +435,7 @@ class Agent {
 }  // namespace
 
 Outcome run_agent(Platform& platform, const AgentConfig& config, Host& host) {
-  auto agent = std::make_unique<Agent>(platform, config, host);
-  Outcome outcome = agent->run();
-  const std::unique_ptr<StorageServer> storage_server = agent->take_needed_storage_server();
-  agent.reset();
-  if (storage_server) platform.get_clock().sleep_for(last_copy_service_time);
-  return outcome;
+  return std::make_unique<Agent>(platform, config, host)->run();
 }
 
 }  // namespace reprise::cluster

@@ -34,6 +34,13 @@ enum class StandbyMode : std::uint8_t {
   follower
 };
 
+/// What a launcher knows of the newest checkpoint, if its command omits some of the hosts that hold it.
+struct ExpectedCheckpoint {
+  std::uint64_t epoch = 0;  ///< Of its commit, or 0 if that is unknown.
+  std::uint64_t task_count = 0;
+  std::vector<std::string> omitted_hosts;  ///< If it is empty, any checkpoint is accepted.
+};
+
 struct AgentConfig {
   NodeId id = 0;
   std::vector<Address> nodes;  ///< The first port of every node, spares included. Equal on all nodes.
@@ -54,6 +61,7 @@ struct AgentConfig {
   bool is_overwrite = false;    ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
   std::vector<std::string> overwritten_run_ids;  ///< The runs whose files the launcher has deleted.
   std::string resumed_run_id;                    ///< Set if the launcher knows which run on the disks is meant.
+  ExpectedCheckpoint expected_checkpoint;
   std::string command_id;  ///< A launcher gives all its agents one. Otherwise the first epoch chooses it.
   bool is_metadata_store_external = false;  ///< The site provides etcd, so the agents start no members.
   OutputLocation output_location = OutputLocation::automatic;

@@ -34,6 +34,8 @@ void CheckpointCommitter::begin_commit(const OutputPosition& output) {
 
 void CheckpointCommitter::distribute_checkpoint() {
   EpochState state = state_;
+  if (is_checkpoint_choosable(state) && node_.config.kept_checkpoint_count)
+    state.history.kept_checkpoint_count = *node_.config.kept_checkpoint_count;
   ++state.sequence;
   state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
   state.is_acknowledged = false;

@@ -30,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
     parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
     command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash, argument_hash,
-    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count)
+    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count,
+    directory_hashes, former_coordinators)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)
@@ -44,16 +45,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detec
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id,
                                    rank_zero_id, is_mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end, shared_argument_hash,
-                                   failure_domain, address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, message)
+                                   failure_domain, address, is_current, overwritten_run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, message, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
-                                   is_metadata_store_member_running, failure, silent_neighbours, shared_options,
-                                   run_time, is_overwrite, is_relocated, command_id, resume_name, may_have_survivors,
-                                   state_scope, shared_argument_hash, coordinator_epoch, failure_domain,
-                                   stored_membership)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash, directory_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedExits, nodes, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, exits, incarnation, is_current, is_resume, is_restart, state,
+                                   metadata_store, is_metadata_store_member_running, failure, silent_neighbours,
+                                   shared_options, run_time, is_overwrite, is_relocated, command_id, resume_name,
+                                   may_have_survivors, state_scope, shared_argument_hash, coordinator_epoch,
+                                   failure_domain, stored_membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options, shared_argument_hash)
@@ -63,7 +65,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, v
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored,
-                                   are_copies_leaving, missing_copy_message, is_membership_committed)
+                                   are_copies_leaving, missing_copy_message, is_membership_committed,
+                                   is_placement_outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
@@ -71,7 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
-                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing,
+                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing, directory_hash,
                                    saved_membership_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost, load_percents)
@@ -90,12 +93,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_machine_count, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
-                                   removed_nodes, leaving_nodes, drained_nodes, is_membership_settled)
+                                   removed_nodes, leaving_nodes, drained_nodes, is_membership_settled,
+                                   has_own_checkpoint)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, added_nodes, listen_host,
-                                   target_active_count, secret, directory, shared_directory, output_location,
-                                   extra_directories, is_local, has_launcher, is_resume, is_restart, is_overwrite,
-                                   overwritten_run_ids, command_id, is_metadata_store_external, options,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExpectedCheckpoint, epoch, task_count, omitted_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, expected_checkpoint, may_start_over, id, nodes, added_nodes,
+                                   listen_host, target_active_count, secret, directory, shared_directory,
+                                   output_location, extra_directories, is_local, has_launcher, is_resume, is_restart,
+                                   is_overwrite, overwritten_run_ids, command_id, is_metadata_store_external, options,
                                    is_shared_memory_enabled, checkpoint_interval, failure_timeout, startup_timeout,
                                    is_changed_program_accepted, is_math_portable, has_fma, resume_name,
                                    kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,

@@ -3,10 +3,12 @@
 #include "checkpoint/replica_placement.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/epoch_plan.hpp"
 #include "cluster/member_tree.hpp"
 
 namespace reprise::cluster {
@@ -16,10 +18,15 @@ constexpr Duration exclusion_time = std::chrono::minutes(5);
 /// While the user waits for a resize that needs the excluded nodes.
 constexpr Duration short_exclusion_time = std::chrono::seconds(30);
 constexpr std::size_t max_returned_peer_count = 3;
+constexpr std::size_t max_invitations_per_tick = 4;
 /// A longer epoch shows that the coordinator's network works, even without checkpoints.
 constexpr Duration silent_peer_period = std::chrono::minutes(1);
 /// A SIGTERM that is meant for the whole run reaches all nodes within this time, so it causes no drain.
 constexpr Duration drain_delay = std::chrono::seconds(1);
+/// If the leaving nodes may hold all copies of a file, a new checkpoint delays the rescue of those copies by so long.
+constexpr Duration last_copy_handover_timeout = std::chrono::seconds(7);
+/// A rolling restart terminates the next agent while the previous one is starting, which takes less than this.
+constexpr Duration agent_restart_time = std::chrono::seconds(5);
 /// The repair of the copies with which an epoch begins ends in a commit, unless it fails. A drain waits so long for it.
 constexpr Duration repair_wait_time = std::chrono::seconds(5);
 
@@ -98,16 +105,14 @@ void Coordinator::handle_tick() {
   update_lagging_spares();
   advance_membership();
   advance_drains(total.progress);
-  notify_removed_node();
+  invite_absent_nodes();
 }
 
 void Coordinator::advance_drains(const SubtreeProgress& progress) {
   if (state_.is_stopping) return;
-  const std::vector<NodeId> terminating_nodes = list_terminating_nodes(progress);
-  if (std::exchange(terminating_count_, terminating_nodes.size()) < terminating_nodes.size())
-    termination_time_ = node_.get_time();
-  if (!terminating_nodes.empty() && node_.get_time() - termination_time_ >= drain_delay)
-    changer_.add_terminating_nodes(terminating_nodes);
+  if (classify_termination(progress) == Termination::drain && node_.get_time() - termination_time_ >= drain_delay)
+    changer_.add_terminating_nodes(list_terminating_nodes(progress));
+  evacuate_overdue_nodes(progress);
   if (!progress.is_all_running || !state_.is_acknowledged) return;
   request_handover(false);
   const bool is_repairing =
@@ -118,16 +123,55 @@ void Coordinator::advance_drains(const SubtreeProgress& progress) {
     program_.request_checkpoint();
 }
 
-void Coordinator::notify_removed_node() {
-  const Membership& membership = state_.history.membership;
-  if (membership.added_nodes.empty() || membership.non_voters.empty()) return;
-  const auto next = membership.non_voters.upper_bound(notified_node_);
-  notified_node_ = next != membership.non_voters.end() ? *next : *membership.non_voters.begin();
-  if (find_rank(member_.list_members(), notified_node_)) return;
-  // The agent of a drained node has exited, and a launcher gives its next one all addresses.
-  if (node_.config.has_launcher && state_.history.drained_nodes.contains(notified_node_)) return;
-  node_.peers.send(notified_node_, Redirect{node_.config.id, membership.added_nodes, state_.history.run_id,
-                                            node_.config.argument_hash});
+// The leaving nodes stay in the next epoch as spares, and provide their copies.
+void Coordinator::evacuate_overdue_nodes(const SubtreeProgress& progress) {
+  if (state_.history.departures.empty() || program_.get_node_report().is_finishing ||
+      node_.get_time() - start_time_ < node_.config.failure_timeout)
+    return;
+  const Duration timeout =
+      may_lose_copies(list_terminating_nodes(progress).size()) ? last_copy_handover_timeout : drain_timeout;
+  const bool is_replicating_outputs =
+      is_sharing_outdated_ || (state_.checkpoint && state_.checkpoint->has_unreplicated_outputs());
+  const std::vector<MemberState> states = member_.list_states();
+  for (const auto& [node, departure] : state_.history.departures) {
+    if (states.at(node) != MemberState::handing_over || departure.is_drain ||
+        node_.get_run_time().value() < departure.run_time + timeout)
+      continue;
+    if (node == node_.config.id && is_replicating_outputs) continue;
+    return member_.fail(Failure::Kind::evacuation, node_.config.id,
+                        fmt::format("{} has received SIGTERM, and the checkpoint for its handover has taken over {} s",
+                                    node_.describe(node), timeout / std::chrono::seconds(1)));
+  }
+}
+
+void Coordinator::update_placement_state() {
+  const std::tuple version(state_.history.membership.version, state_.join_count, state_.spares.size());
+  if (!node_.config.shared_directory.empty() || std::exchange(placement_version_, version) == version) return;
+  const auto get_constraints = [](const StoragePeer& peer) {
+    return std::tuple(peer.domain, peer.required_domain_count, storage::count_max_adjacent_losses(peer));
+  };
+  EpochState state = state_;
+  state.is_placement_outdated =
+      !std::ranges::equal(initial_peers_, node_.list_storage_peers(member_.get_active_nodes(), state_.history), {},
+                          get_constraints, get_constraints);
+  if (state.is_placement_outdated != state_.is_placement_outdated) member_.apply_state(std::move(state));
+}
+
+void Coordinator::invite_absent_nodes() {
+  const RunHistory& history = state_.history;
+  if (history.membership.added_nodes.empty()) return;
+  const std::vector<MemberState> states = member_.list_states();
+  std::size_t invitation_count = 0;
+  for (std::size_t count = 0; count < states.size() && invitation_count < max_invitations_per_tick; ++count) {
+    const NodeId node = notified_node_ = (notified_node_ + 1) % states.size();
+    // The agent of a drained node has exited, and a launcher gives its next one all addresses.
+    if (is_in_epoch(states[node]) || (node_.config.has_launcher && history.drained_nodes.contains(node))) continue;
+    ++invitation_count;
+    const auto directory_hash = history.directory_hashes.find(node);
+    node_.peers.send(
+        node, Redirect{node_.config.id, history.membership.added_nodes, history.run_id, node_.config.argument_hash,
+                       directory_hash != history.directory_hashes.end() ? directory_hash->second : 0});
+  }
 }
 
 void Coordinator::announce_restore() {
@@ -195,6 +239,10 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
   // The programs wait for the checkpoint of a handover, so an optional one follows right after another has succeeded.
   if (!has_progressed && !is_growth_requested()) return std::nullopt;
   const std::size_t available_count = std::min(spares.size(), target_count - active_nodes.size());
+  if (has_progressed && !is_handover_due(active_nodes.size(), available_count, std::chrono::hours(1))) {
+    if (is_sharing_outdated_) return "the output files get copies, since a machine lacks their directory";
+    if (state_.is_placement_outdated) return "the copies are spread over the machines that have joined";
+  }
   std::erase_if(spares, [&](const Member& spare) {
     return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
   });
@@ -241,7 +289,8 @@ Failure Coordinator::choose_suspect(Failure failure) {
 
 void Coordinator::hand_over(const SubtreeProgress& progress) {
   // No tile moves to a node that has received SIGTERM since the request.
-  changer_.add_terminating_nodes(list_terminating_nodes(progress));
+  if (classify_termination(progress) == Termination::drain)
+    changer_.add_terminating_nodes(list_terminating_nodes(progress));
   const std::string cause = handover_cause_.value();
   node_.log(fmt::format("at the checkpoint at task {}, {}", state_.history.acknowledged_task_count, cause));
   member_.fail(Failure::Kind::handover, node_.config.id, cause);
@@ -286,6 +335,7 @@ void Coordinator::check_end(const SubtreeState& total) {
     if (!state_.is_stopping) outcome->exit_status = 1;
   }
   if (!outcome) return;
+  if (outcome->is_stopped && state_.is_stopping) outcome->message += describe_needed_disks(progress);
   // Output waits for the first acknowledgement. A resume prints again what a stop before it has left.
   const bool may_drop_output = outcome->is_stopped && is_recovering_ && state_.sequence == 1 && !state_.is_acknowledged;
   if (!output_.flush(outcome->exit_status == 0) && !may_drop_output) return announce_restore();
@@ -310,18 +360,28 @@ bool Coordinator::may_lose_copies(std::size_t terminating_count) const {
   return node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
 }
 
-// SIGTERM on a minority of the nodes, as at the shutdown of one machine, drains them if the others can recover. Nodes
-// that have just been drained still count, since the signals of one request to stop may be seconds apart.
-bool Coordinator::is_stop_requested(const SubtreeProgress& progress) const {
-  const std::vector<NodeId> terminating_nodes = list_terminating_nodes(progress);
-  if (terminating_nodes.empty()) return false;
-  std::set<NodeId> remaining_nodes;
-  for (const Member& member : member_.list_members()) remaining_nodes.insert(member.node);
-  for (const NodeId node : terminating_nodes) remaining_nodes.erase(node);
-  const bool can_others_recover =
-      member_.get_quorum().is_reached_by(remaining_nodes) && !may_lose_copies(terminating_nodes.size());
-  return terminating_nodes.size() + changer_.count_terminated_nodes() > remaining_nodes.size() ||
-         (2 * progress.terminating_nodes.size() > member_.get_active_nodes().size() && !can_others_recover);
+// SIGTERM on a minority of the nodes, as at the shutdown of one machine, drains them. Nodes that have just been drained
+// still count unless they return, since the signals of one request to stop may be seconds apart.
+Coordinator::Termination Coordinator::classify_termination(const SubtreeProgress& progress) const {
+  const std::size_t terminating_count = list_terminating_nodes(progress).size();
+  if (terminating_count == 0) return Termination::undecided;
+  const std::size_t remaining_count = member_.get_active_nodes().size() + state_.spares.size() - terminating_count;
+  const std::size_t terminated_count = changer_.count_terminated_nodes();
+  if (terminating_count + terminated_count <= remaining_count) return Termination::drain;
+  const bool may_become_drain = terminating_count <= remaining_count + terminated_count &&
+                                node_.get_time() - termination_time_ < agent_restart_time;
+  return may_become_drain ? Termination::undecided : Termination::stop;
+}
+
+std::string Coordinator::describe_needed_disks(const SubtreeProgress& progress) const {
+  std::vector<NodeId> nodes = list_terminating_nodes(progress);
+  const bool are_all_terminating = nodes.size() == member_.get_active_nodes().size() + state_.spares.size();
+  if (are_all_terminating || !state_.checkpoint || !node_.config.shared_directory.empty() || node_.config.is_local)
+    return "";
+  std::ranges::sort(nodes);
+  const std::size_t listed_count = std::min(nodes.size(), max_listed_nodes);
+  return fmt::format(". Too few nodes were left to take the copies, so keep the disks of the terminated nodes {}{}",
+                     fmt::join(std::span(nodes).first(listed_count), ", "), listed_count < nodes.size() ? ", ..." : "");
 }
 
 void Coordinator::process_events() {
@@ -332,9 +392,11 @@ void Coordinator::process_events() {
   if (committer_.acknowledge_membership(progress)) advance_membership();
   admission_.admit_spares(progress);
   if (progress.has_runtime) announce_runtime();
-  if (progress.sharing > state_.history.sharing) {
+  update_placement_state();
+  is_sharing_outdated_ |= progress.sharing == Sharing::outdated;
+  if (const Sharing sharing = std::min(progress.sharing, Sharing::refuted); sharing > state_.history.sharing) {
     EpochState state = state_;
-    state.history.sharing = progress.sharing;
+    state.history.sharing = sharing;
     member_.apply_state(std::move(state));
   }
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
@@ -350,14 +412,15 @@ void Coordinator::process_events() {
       schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
     program_.request_checkpoint();
   if (progress.is_all_standing_by) return hand_over(progress);
-  if (!state_.is_stopping && is_stop_requested(progress)) {
+  const std::size_t terminating_count = list_terminating_nodes(progress).size();
+  if (std::exchange(terminating_count_, terminating_count) < terminating_count) termination_time_ = node_.get_time();
+  if (!state_.is_stopping && classify_termination(progress) == Termination::stop) {
     node_.log("received SIGTERM; stopping after a final checkpoint");
     EpochState state = state_;
     state.is_stopping = true;
     member_.apply_state(std::move(state));
   }
-  if (!state_.is_stopping && !state_.are_copies_leaving && !node_.config.has_launcher &&
-      may_lose_copies(list_terminating_nodes(progress).size())) {
+  if (!state_.is_stopping && !state_.are_copies_leaving && may_lose_copies(terminating_count)) {
     EpochState state = state_;
     state.are_copies_leaving = true;
     member_.apply_state(std::move(state));

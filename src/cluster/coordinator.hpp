@@ -48,12 +48,19 @@ class Coordinator final : public RootObserver {
   void advance_membership() { changer_.advance(!program_.get_node_report().is_finishing); }
   /// Starts the drain of the nodes that have received SIGTERM, and requests the checkpoints that drains wait for.
   void advance_drains(const SubtreeProgress& progress);
-  /// Tells one removed node where the run is, since all the nodes that it knows of may be gone.
-  void notify_removed_node();
+  /// Tells a few nodes outside the epoch where the run is, since all the nodes that they know of may be gone.
+  void invite_absent_nodes();
   /// `progress` is that of the active nodes. The result includes spares.
   [[nodiscard]] std::vector<NodeId> list_terminating_nodes(const SubtreeProgress& progress) const;
   [[nodiscard]] bool may_lose_copies(std::size_t terminating_count) const;
-  [[nodiscard]] bool is_stop_requested(const SubtreeProgress& progress) const;
+  /// What the signals so far mean.
+  enum class Termination : std::uint8_t { undecided, drain, stop };
+  [[nodiscard]] Termination classify_termination(const SubtreeProgress& progress) const;
+  /// Returns a part of the message of a stop that names the terminated nodes, if a resume may need their disks.
+  [[nodiscard]] std::string describe_needed_disks(const SubtreeProgress& progress) const;
+  /// Ends the epoch if a terminated node has kept its rank for too long.
+  void evacuate_overdue_nodes(const SubtreeProgress& progress);
+  void update_placement_state();
   void check_end(const SubtreeState& total);
 
   Node& node_;
@@ -74,6 +81,10 @@ class Coordinator final : public RootObserver {
   Duration termination_time_{0};          ///< When `terminating_count_` last grew.
   std::uint64_t requested_sequence_ = 0;  ///< The EpochState::sequence at the last request of advance_drains().
   bool is_resize_requested_ = false;
+  bool is_sharing_outdated_ = false;  ///< A program has reported Sharing::outdated.
+  /// The active nodes as the programs know them.
+  std::vector<StoragePeer> initial_peers_ = node_.list_storage_peers(member_.get_active_nodes(), state_.history);
+  std::tuple<std::uint64_t, std::uint64_t, std::size_t> placement_version_;  ///< Of the last update_placement_state().
   NodeId notified_node_ = 0;
   std::string storage_status_;
   std::string storage_progress_;

@@ -40,7 +40,7 @@ std::vector<NodeId> Election::get_present_nodes() const {
 }
 
 void Election::send_probe(NodeId peer) {
-  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable(), probe_.command_end});
+  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable(), probe_.command_end, probe_.run_id});
 }
 
 void Election::handle_message(NodeId peer, const Message& message) {
@@ -65,6 +65,7 @@ void Election::handle_response(NodeId peer, const ProbeResponse& response) {
   if (peer >= node_.config.get_node_count()) return;
   is_quorum_known_ = false;
   if (responses_.insert_or_assign(peer, response).second) progress_time_ = node_.get_time();
+  reset_membership(responses_.at(peer));
   // The start-up timeout does not run out while further nodes keep arriving.
   if (std::exchange(answer_ticks_[peer], tick_count_) == 0 && majority_time_) majority_time_ = node_.get_time();
   expected_nodes_.erase(peer);
@@ -78,7 +79,7 @@ void Election::handle_promise(NodeId peer, const Promise& promise) {
   if (stage_ != Stage::preparing || promise.epoch != proposal_.epoch || awaited_promises_.erase(peer) == 0) return;
   if (promise.response) {
     learn_addresses(*promise.response);
-    responses_[peer] = *promise.response;
+    reset_membership(responses_[peer] = *promise.response);
   }
   progress_time_ = node_.get_time();
 }
@@ -86,6 +87,7 @@ void Election::handle_promise(NodeId peer, const Promise& promise) {
 void Election::handle_lost_peer(const Peers::Delivery& loss) {
   const NodeId peer = loss.peer;
   loss.is_unauthenticated ? void(unauthenticated_nodes_.insert(peer)) : void(unauthenticated_nodes_.erase(peer));
+  if (loss.is_refused) refusing_nodes_.insert(peer);
   expected_nodes_.erase(peer);
   awaited_promises_.erase(peer);
   if (responses_.erase(peer) != 0) is_quorum_known_ = false;
@@ -99,6 +101,12 @@ void Election::handle_tick() {
   if (!is_probing()) return;
   ++tick_count_;
   is_quorum_known_ = false;
+  if (!can_form_epoch(node_.config, responses_, no_timeout) &&
+      may_leave_out_added_nodes(node_.config, responses_, node_.get_time() - progress_time_)) {
+    node_.log("resuming without the nodes that had joined the run");
+    are_added_nodes_left_out_ = true;
+    for (auto& entry : responses_) reset_membership(entry.second);
+  }
   // Repeated probes keep the answers fresh, and keep the other agents from starting elections of their own.
   std::vector<NodeId> targets;
   for (NodeId peer = 0; peer < node_.config.get_node_count(); ++peer) {
@@ -106,7 +114,7 @@ void Election::handle_tick() {
     if (age > node_.config.get_heartbeats_per_timeout()) responses_.erase(peer);
     if (!responses_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
   }
-  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable(), probe_.command_end});
+  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable(), probe_.command_end, probe_.run_id});
   if (node_.get_time() >= report_time_) report_missing_nodes();
 }
 
@@ -138,7 +146,15 @@ void Election::report_missing_nodes() {
     if (const std::string cause = find_refusal_cause(node_.platform, node_.config, peer); !cause.empty())
       status.message += fmt::format("; {} refuses this node: {}", node_.describe(peer), cause);
   }
-  if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
+  AgentConfig waiting_config = node_.config;
+  waiting_config.startup_timeout = no_timeout;
+  if (may_have_added_survivors()) {
+    status.message =
+        "waiting for the nodes that have joined the earlier run; they may still be running this command, whose "
+        "checkpoints --overwrite would delete. If they are gone, restart with --startup-timeout";
+  } else if (!majority_time_ && may_leave_out_added_nodes(waiting_config, responses_, no_timeout)) {
+    status.message += "; start them, or restart with --startup-timeout to continue on the listed hosts alone";
+  } else if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
     status.message += may_discard_live_run(node_.config, responses_)
                           ? fmt::format("; they may still be running this command, whose checkpoints {} would delete. ",
                                         node_.config.is_overwrite ? "--overwrite" : "--resume-from")
@@ -153,7 +169,31 @@ void Election::report_missing_nodes() {
 
 Duration Election::get_wait_time() const { return majority_time_ ? node_.get_time() - *majority_time_ : Duration(0); }
 
+void Election::reset_membership(ProbeResponse& response) const {
+  if (are_added_nodes_left_out_ && !response.is_current) response.state.history.membership = {};
+}
+
+// The run may also have moved on to further machines, whose coordinator invites this node.
+bool Election::may_have_added_survivors() const {
+  const AgentConfig& config = node_.config;
+  if (!has_any(responses_, &ProbeResponse::is_overwrite) || has_any(responses_, &ProbeResponse::is_current))
+    return false;
+  Membership membership;
+  for (const auto& [node, response] : responses_) {
+    if (response.may_have_survivors && !has_other_host_list(config, response.state.history.membership))
+      keep_newer(membership, response.state.history.membership);
+  }
+  const Duration wait_time = node_.get_time() - idle_time_;
+  if (membership.added_nodes.empty() ||
+      wait_time >= std::max(config.startup_timeout.value_or(no_timeout), config.failure_timeout))
+    return false;
+  const auto is_silent = [this](NodeId node) { return !responses_.contains(node) && !refusing_nodes_.contains(node); };
+  return wait_time < config.failure_timeout ||
+         std::ranges::any_of(create_quorum(config, membership).list_voters(), is_silent);
+}
+
 bool Election::is_probing_complete() const {
+  if (may_have_added_survivors()) return false;
   if (has_all_nodes_) return true;
   if (!majority_time_) return false;
   // The minimum wait lets an agent that its launcher restarts take part at once.
@@ -219,7 +259,11 @@ bool Election::adopt_stored_membership() {
   const RunChoice run = choose_run(node_.config, responses_);
   const bool is_known = node_.stored_membership.run_id == proposal_.run_id &&
                         !is_newer_membership(*membership, node_.stored_membership.membership);
-  if (is_known || run.needs_all_nodes || !is_newer_membership(*membership, run.membership)) return false;
+  // Without its added nodes, a run continues only from the checkpoint with which its command has ended.
+  const bool is_left_out = are_added_nodes_left_out_ && membership->epoch <= run.latest->state.last_epoch;
+  if (is_known || run.needs_all_nodes || is_left_out || !is_newer_membership(*membership, run.membership) ||
+      is_backup_of_stored_run(node_.config, proposal_, responses_))
+    return false;
   node_.stored_membership = {proposal_.run_id, *membership};
   return true;
 }

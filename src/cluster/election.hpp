@@ -39,6 +39,10 @@ class Election {
   void learn_addresses(const ProbeResponse& response);
   void handle_response(NodeId peer, const ProbeResponse& response);
   void handle_promise(NodeId peer, const Promise& promise);
+  /// Whether the added nodes of the run that this command would overwrite may still be running it.
+  [[nodiscard]] bool may_have_added_survivors() const;
+  /// Makes the host list the membership, if may_leave_out_added_nodes() has allowed that.
+  void reset_membership(ProbeResponse& response) const;
   [[nodiscard]] bool is_probing_complete() const;
   [[nodiscard]] Duration get_wait_time() const;
   void report_missing_nodes();
@@ -65,7 +69,9 @@ class Election {
   std::map<NodeId, std::uint32_t> answer_ticks_;
   std::set<NodeId> awaited_promises_;
   std::set<NodeId> unauthenticated_nodes_;  ///< Their last connection has failed for other credentials.
-  std::string chosen_run_id_;               ///< See RunChoice::get_run_id().
+  std::set<NodeId> refusing_nodes_;         ///< Their machines are up, but run no agent.
+  bool are_added_nodes_left_out_ = false;
+  std::string chosen_run_id_;  ///< See RunChoice::get_run_id().
   EpochProposal proposal_;
 };
 

@@ -74,6 +74,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
     for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
   }
   node.adopt_run(start_.state, rank == 0);
+  node.exits = {};
   node.peers.send(get_child_ids(), start_);
 
   node.advance_run_time(Duration::zero());
@@ -83,6 +84,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   durable.printed_line_count = printed_line_count_;
   durable.task_position = 0;
   state_ = start_.state;
+  state_.history.former_coordinators.insert(start_.active_nodes[0].node);
   // A spare counts the failures too, since it may become the coordinator.
   if (const auto& recoveries = state_.history.recoveries;
       state_.epoch != state_.history.first_epoch && !recoveries.empty() && recoveries.back().epoch == state_.epoch) {
@@ -187,12 +189,15 @@ void EpochMember::apply_state(EpochState state) {
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
     const CommitRecord record = state_.checkpoint->get_record();
     acknowledged_position_ = get_chosen_record(state_).id.position;
-    has_diverted_copies_ = state_.sequence > 1 && storage::get_manifest_location(record).has_diverted_copies;
+    const auto location = state_.sequence > 1 ? storage::get_manifest_location(record) : storage::ManifestLocation{};
+    has_diverted_copies_ = location.has_diverted_copies;
+    has_unreplicated_outputs_ = location.has_unreplicated_outputs;
     node_.storage_server->collect_garbage(record);
     update_standbys(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
   const bool has_new_status = is_new || has_new_holders ||
+                              state_.is_placement_outdated != previous.is_placement_outdated ||
                               state_.is_membership_committed != previous.is_membership_committed ||
                               state_.metadata_store.version != previous.metadata_store.version ||
                               state_.missing_copy_message != previous.missing_copy_message;
@@ -278,6 +283,7 @@ void EpochMember::send_start(NodeId spare) {
 void EpochMember::add_spares(const std::vector<Member>& spares, RunHistory history) {
   EpochState state = state_;
   state.history = std::move(history);
+  node_.exits = {};
   state.spares.insert(state.spares.end(), spares.begin(), spares.end());
   apply_state(std::move(state));
   for (const Member& spare : spares) {
@@ -319,6 +325,12 @@ void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Dura
   }
   fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child,
        node_.describe(child) + cause, detection_time);
+}
+
+void EpochMember::record_exit(NodeId peer) {
+  if (failure_ || (peer != parent_ && !children_.contains(peer))) return;
+  node_.exits.nodes.insert(peer);
+  node_.exits.members = get_node_ids(list_members());
 }
 
 void EpochMember::handle_lost_peer(NodeId peer) {
@@ -390,6 +402,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
   } else {
     total.progress.standby_state = get_standby_state();
     total.progress.is_shared_state_visible = is_shared_state_visible_;
+    total.progress.directory_hash = node_.hash_directories();
   }
   total.heartbeat_delay = node_.timeout.get_own_delay();
   for (const auto& [id, child] : children_) {
@@ -462,11 +475,11 @@ void EpochMember::describe_membership(RunStatus& status) const {
   std::set<NodeId> removed_nodes = membership.non_voters;
   if (membership.previous_non_voters)
     std::erase_if(removed_nodes, [&](NodeId node) { return !membership.previous_non_voters->contains(node); });
-  for (const Member& member : list_members()) {
-    const bool is_leaving = state_.history.is_leaving(member);
-    if (is_leaving && state_.history.departures.at(member.node).is_released) continue;
-    if (is_leaving) status.leaving_nodes.push_back(member.node);
-    if (removed_nodes.erase(member.node) != 0 || is_leaving) status.is_membership_settled = false;
+  const std::vector<MemberState> states = list_states();
+  for (NodeId node = 0; node < states.size(); ++node) {
+    if (states[node] >= MemberState::released) continue;
+    if (!is_staying(states[node])) status.leaving_nodes.push_back(node);
+    if (removed_nodes.erase(node) != 0 || !is_staying(states[node])) status.is_membership_settled = false;
   }
   status.drained_nodes.assign(state_.history.drained_nodes.begin(), state_.history.drained_nodes.end());
   status.removed_nodes.assign(removed_nodes.begin(), removed_nodes.end());
@@ -483,6 +496,7 @@ RunStatus EpochMember::create_status() const {
     status.message = state_.missing_copy_message;
   }
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
+  status.has_own_checkpoint = get_acknowledged_sequence() > 1;
   status.active_nodes = get_node_ids(start_.active_nodes);
   status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
@@ -491,8 +505,10 @@ RunStatus EpochMember::create_status() const {
   std::vector<StoragePeer> live_nodes = node_.list_storage_peers(list_members(), state_.history);
   std::erase_if(live_nodes, [](const StoragePeer& peer) { return peer.is_leaving; });
   if (status.state == "running" && status.last_acknowledged_position != 0 && !live_nodes.empty() &&
-      (get_acknowledged_sequence() >= placed_sequence_ || !node_.config.shared_directory.empty()))
+      ((get_acknowledged_sequence() >= placed_sequence_ && !state_.is_placement_outdated) ||
+       !node_.config.shared_directory.empty()))
     status.survivable_losses = find_survivable_losses(node_.config, quorum_.voter_sets.back(), live_nodes);
+  if (status.survivable_losses && has_unreplicated_outputs_) status.survivable_losses.emplace();
   if (status.survivable_losses && has_diverted_copies_) {
     const std::size_t machine_count = status.survivable_losses->machine_count;
     status.survivable_losses = {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "cluster/member_state.hpp"
 #include "cluster/program_monitor.hpp"
 
 namespace reprise::cluster {
@@ -39,6 +40,8 @@ class EpochMember {
   /// Ignores messages of other epochs and from nodes that are not neighbours in the tree.
   void handle_message(NodeId peer, const Message& message);
   void handle_lost_peer(NodeId peer);
+  /// Precedes handle_lost_peer(). See ObservedExits.
+  void record_exit(NodeId peer);
   /// The member fails if the write does.
   void save_state();
   /// If the epoch has checkpoints, this node fails unless its disk accepts a write.
@@ -65,6 +68,9 @@ class EpochMember {
   [[nodiscard]] const std::map<NodeId, Child>& get_children() const { return children_; }
   /// The active nodes, and then the spares.
   [[nodiscard]] std::vector<Member> list_members() const;
+  [[nodiscard]] std::vector<MemberState> list_states() const {
+    return list_member_states(node_.config, start_.active_nodes, state_);
+  }
   [[nodiscard]] const Quorum& get_quorum() const { return quorum_; }
   [[nodiscard]] std::uint64_t get_acknowledged_sequence() const {
     return state_.sequence - (state_.is_acknowledged ? 0 : 1);
@@ -146,7 +152,8 @@ class EpochMember {
   /// The first EpochState::sequence whose copies were all placed with the present spares. That of 1 is an earlier
   /// epoch's.
   std::uint64_t placed_sequence_ = 2;
-  bool has_diverted_copies_ = false;  ///< That of the last acknowledged storage::ManifestLocation.
+  bool has_diverted_copies_ = false;       ///< That of the last acknowledged storage::ManifestLocation.
+  bool has_unreplicated_outputs_ = false;  ///< The same.
   bool is_end_relayed_ = false;
   bool is_line_count_holder_ = false;
   std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.

@@ -97,6 +97,26 @@ bool has_intact_quorum(const AgentConfig& config, const Quorum& quorum, const Pr
   });
 }
 
+/// Whether the agents that have kept running are a quorum with those that they have seen exit. Such a node was in their
+/// epoch to its end, and none of the absent voters was, so it cannot have saved a later record with those.
+bool has_witnessed_quorum(const RunChoice& run, const ProbeResponses& responses) {
+  std::set<NodeId> nodes;
+  const std::set<NodeId> voters = run.quorum.list_voters();
+  const auto is_absent_voter = [&](NodeId node) { return voters.contains(node) && !responses.contains(node); };
+  for (const auto& [witness_id, witness] : responses) {
+    if (!witness.is_current) continue;
+    nodes.insert(witness_id);
+    if (std::ranges::any_of(witness.exits.members, is_absent_voter)) continue;
+    for (const NodeId node : witness.exits.nodes) {
+      const auto response = responses.find(node);
+      if (response != responses.end() && run.has_member(response->second) &&
+          response->second.state.last_epoch == witness.state.last_epoch)
+        nodes.insert(node);
+    }
+  }
+  return run.quorum.is_reached_by(nodes);
+}
+
 /// Returns a warning if a lost disk, or a node that the user has given up, may have held a newer record.
 std::optional<std::string> find_rollback_warning(const AgentConfig& config, const ProbeResponses& promises,
                                                  const RunChoice& run) {
@@ -107,7 +127,7 @@ std::optional<std::string> find_rollback_warning(const AgentConfig& config, cons
     const bool is_added = former_count != 0 && node >= former_count;
     if (!promises.contains(node) || !(has_state(promises.at(node)) || is_added)) unavailable_nodes.push_back(node);
   }
-  if (unavailable_nodes.empty() ||
+  if (unavailable_nodes.empty() || has_witnessed_quorum(run, promises) ||
       ((!run.needs_all_nodes || run.has_all_nodes) && has_intact_quorum(config, run.quorum, promises, has_state, 1)))
     return std::nullopt;
   const std::size_t listed_count = std::min(unavailable_nodes.size(), max_listed_nodes);
@@ -266,7 +286,9 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.command_change_epoch = state.history.command_change_epoch;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
-  history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
+  // The program may refuse the checkpoint, so a resume changes the count with its first commit.
+  history.kept_checkpoint_count = state.history.kept_checkpoint_count;
+  if (!state.checkpoint && config.kept_checkpoint_count) history.kept_checkpoint_count = *config.kept_checkpoint_count;
   history.is_math_portable =
       state.checkpoint ? state.history.is_math_portable : config.is_math_portable || !config.has_fma;
   return history;
@@ -378,10 +400,13 @@ std::optional<std::string> find_new_resume_name(const AgentConfig& config, const
       promises, [](const auto& other) { return !other.second.is_current && !other.second.resume_name.empty(); });
   if (entry == promises.end() || !has_any(promises, &ProbeResponse::is_current)) return std::nullopt;
   const std::string& name = entry->second.resume_name;
-  const bool is_new =
-      !has_any(promises, [&](const ProbeResponse& other) { return other.is_current && other.resume_name == name; }) &&
-      has_quorum(choose_run(config, promises).quorum, promises,
-                 [&](const ProbeResponse& other) { return other.resume_name == name; });
+  // A machine may have joined without the option.
+  const auto is_in_command = [&](const ProbeResponse& other) {
+    return other.is_current && (other.resume_name == name || other.state.history.resume_name == name);
+  };
+  const bool is_new = !has_any(promises, is_in_command) &&
+                      has_quorum(choose_run(config, promises).quorum, promises,
+                                 [&](const ProbeResponse& other) { return other.resume_name == name; });
   return is_new ? std::optional(name) : std::nullopt;
 }
 
@@ -445,6 +470,24 @@ bool is_stored_checkpoint_lost(const AgentConfig& config, const EpochProposal& p
          run.latest->state.last_epoch < proposal.stored_checkpoint->get_record().epoch;
 }
 
+/// Returns the message that refuses a `--resume` whose hosts have only an older checkpoint than the launcher's last
+/// one.
+std::optional<std::string> find_outdated_checkpoint(const AgentConfig& config, const EpochState& state) {
+  const ExpectedCheckpoint& expected = config.expected_checkpoint;
+  const CommitRecord record = state.checkpoint ? state.checkpoint->get_record() : CommitRecord{};
+  const bool is_later = expected.epoch == 0 || record.epoch == expected.epoch
+                            ? record.id.task_count > expected.task_count
+                            : record.epoch > expected.epoch;
+  if (expected.omitted_hosts.empty() || record.id.task_count == expected.task_count || is_later) return std::nullopt;
+  const std::size_t listed_count = std::min(expected.omitted_hosts.size(), max_listed_nodes);
+  return fmt::format(
+      "cannot resume: these hosts have {}, but the run has reached task {} on {}{}. Add those to the hosts, or "
+      "delete status.json in the run directory to give that checkpoint up",
+      state.checkpoint ? fmt::format("the checkpoint at task {}", record.id.task_count) : "no checkpoint",
+      expected.task_count, fmt::join(std::span(expected.omitted_hosts).first(listed_count), ", "),
+      listed_count < expected.omitted_hosts.size() ? ", ..." : "");
+}
+
 Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
   return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
 }
@@ -456,6 +499,7 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
   if (run.has_all_nodes || has_quorum(run.quorum, responses, &ProbeResponse::is_current)) return true;
   if (!has_quorum(run.quorum, responses)) return false;
   if (!run.conflict.empty()) return wait_time >= config.startup_timeout.value_or(default_startup_timeout);
+  if (has_witnessed_quorum(run, responses)) return true;
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
   const bool is_first_start =
       run.members.empty() && (run.is_overwrite || !has_any(responses, &ProbeResponse::is_restart) ||
@@ -473,15 +517,48 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
       has_all_voters && std::ranges::all_of(voters, [&](NodeId node) { return run.has_member(responses.at(node)); });
   if (!is_first_start && wait_time >= config.failure_timeout && (has_all_states || tolerates_damage(2))) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
+  // The intact disks are a quorum, so one of them has saved any later membership unless it was rolled back too.
+  if (!is_first_start && has_all_voters &&
+      std::ranges::all_of(voters, [&](NodeId node) { return responses.at(node).is_resume; }))
+    return true;
   // The site's etcd holds the newest record, under the run id of any earlier one.
   return tolerates_damage(1) || (config.is_metadata_store_external && run.latest != nullptr &&
                                  run.latest->state.checkpoint && !run.latest->is_relocated);
 }
 
-void record_member(const AgentConfig& config, NodeId node, std::uint64_t argument_hash,
+bool is_backup_of_stored_run(const AgentConfig& config, const EpochProposal& proposal,
+                             const ProbeResponses& responses) {
+  const RunChoice run = choose_run(config, responses);
+  return is_stored_checkpoint_lost(config, proposal, responses) &&
+         has_intact_quorum(config, run.quorum, responses, std::bind_front(&RunChoice::has_member, &run), 1);
+}
+
+bool may_leave_out_added_nodes(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time) {
+  const RunChoice run = choose_run(config, responses);
+  const auto listed_end = responses.lower_bound(config.nodes.size());
+  const bool has_listed_nodes = std::cmp_equal(std::distance(responses.begin(), listed_end), config.nodes.size());
+  if (run.latest == nullptr || run.membership.added_nodes.empty() || !has_listed_nodes || listed_end != responses.end())
+    return false;
+  const auto has_seen_end = [&](const ProbeResponse& response) {
+    return run.has_member(response) && response.state.command_end.epoch >= run.latest->state.last_epoch;
+  };
+  // Only a shared directory shows that the added nodes have not resumed the run by themselves.
+  return std::ranges::all_of(responses,
+                             [](const auto& entry) { return entry.second.is_resume && !entry.second.is_current; }) &&
+         has_any(responses, has_seen_end) && (config.startup_timeout || !config.shared_directory.empty()) &&
+         wait_time >= config.startup_timeout.value_or(default_startup_timeout);
+}
+
+void record_member(const AgentConfig& config, const Member& member, bool is_current, std::uint64_t argument_hash,
                    const std::string& failure_domain, RunHistory& history) {
+  const NodeId node = member.node;
+  // Only a new start of its agent brings a drained node back.
+  const auto departure = history.departures.find(node);
+  if (departure != history.departures.end() && departure->second.incarnation == 0 && is_current)
+    departure->second.incarnation = member.incarnation;
   if (!config.has_launcher && !history.shared_argument_hash) history.node_argument_hashes.emplace(node, argument_hash);
   history.drained_nodes.erase(node);
+  history.directory_hashes.erase(node);
   history.failure_domains.erase(node);
   if (!failure_domain.empty()) history.failure_domains[node] = failure_domain;
 }
@@ -534,6 +611,8 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
 
   const bool is_in_progress = quorum.has_current_node || quorum.is_restart;
   const bool is_resume = quorum.is_resume;
+  if (const auto message = is_resume && !is_in_progress ? find_outdated_checkpoint(config, state) : std::nullopt)
+    return create_failure_outcome(0, *message);
   if (is_resume && !state.checkpoint && !quorum.has_current_node && !config.may_start_over) {
     return create_failure_outcome(0, "cannot resume: the run directory holds no acknowledged checkpoint");
   }
@@ -602,7 +681,8 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
     return history.has_other_arguments(entry.first, entry.second.shared_argument_hash);
   });
   for (const auto& [node, promise] : members)
-    record_member(config, node, promise.shared_argument_hash, promise.failure_domain, history);
+    record_member(config, {node, promise.incarnation}, promise.is_current, promise.shared_argument_hash,
+                  promise.failure_domain, history);
   if (members.empty()) return create_failure_outcome(0, "no node has the program arguments of the command in progress");
   assign_roles(config, members, quorum.last_epoch, *start);
   // As spares, the other agents receive the EpochStart, which makes them exit.

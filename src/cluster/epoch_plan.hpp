@@ -24,8 +24,15 @@ struct EpochProposal {
   std::vector<std::string> overwritten_run_ids{};  ///< Set for a new run.
 };
 
-/// Adds what the agent of `node` has reported of itself to the `history` of an epoch that it enters.
-void record_member(const AgentConfig& config, NodeId node, std::uint64_t argument_hash,
+/// Whether the disks of `responses` were restored from a backup that precedes `proposal.stored_checkpoint`, and are too
+/// many for that to be the rollback of one disk.
+bool is_backup_of_stored_run(const AgentConfig& config, const EpochProposal& proposal, const ProbeResponses& responses);
+
+/// Whether the host list alone may resume a run whose command has ended, after `wait_time` without its added nodes.
+bool may_leave_out_added_nodes(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time);
+
+/// Adds what `member` has reported of itself to the `history` of an epoch that it enters. See ProbeResponse.
+void record_member(const AgentConfig& config, const Member& member, bool is_current, std::uint64_t argument_hash,
                    const std::string& failure_domain, RunHistory& history);
 
 StateSummary summarize_response(const ProbeResponse& response);

@@ -118,7 +118,8 @@ ProbeResponse EpochSearch::create_response() const {
           node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended(),
           // The other nodes of this machine may have saved states since this agent has started.
           node_.is_current && node_.state_scope == StateScope::machine ? StateScope::node : node_.state_scope,
-          config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain, node_.stored_membership};
+          config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain, node_.stored_membership,
+          node_.exits};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -159,9 +160,15 @@ void EpochSearch::send_join() {
   if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
     return;
   const Duration search_time = node_.get_time() - start_time_;
-  const Join join{node_.incarnation,           node_.state.promised_epoch,   node_.is_run_in_progress(),
-                  node_.state.command_end,     config_.shared_argument_hash, config_.failure_domain,
-                  config_.get_node(config_.id)};
+  const Join join{node_.incarnation,
+                  node_.state.promised_epoch,
+                  node_.is_run_in_progress(),
+                  node_.state.command_end,
+                  config_.shared_argument_hash,
+                  config_.failure_domain,
+                  config_.get_node(config_.id),
+                  node_.is_current,
+                  node_.get_overwritten_run_id()};
   if (first_parent_ && !join.is_in_progress && search_time < config_.failure_timeout * 3 / 4)
     return node_.peers.send(*first_parent_, join);
   std::set<NodeId> targets{coordinator_id_};
@@ -289,7 +296,8 @@ std::optional<EpochPlan> EpochSearch::advance_election() {
   const NodeState& state = node_.state;
   if (!election_ && node_.get_time() >= election_time_) {
     const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
-    election_.emplace(node_, Probe{failed_epoch, true, state.command_end}, expected_nodes_, start_time_);
+    election_.emplace(node_, Probe{failed_epoch, true, state.command_end, node_.is_current ? state.history.run_id : ""},
+                      expected_nodes_, start_time_);
   }
   if (!election_) return std::nullopt;
   // An Outcome also reaches the other survivors, to which a SIGTERM of this node does not apply.

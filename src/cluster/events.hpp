@@ -48,6 +48,7 @@ struct RunStatus {
   std::vector<NodeId> leaving_nodes{};
   std::vector<NodeId> drained_nodes{};
   bool is_membership_settled = false;  ///< The membership is committed, and all members that stay have a vote.
+  bool has_own_checkpoint = false;     ///< The epoch has committed one, so its members hold the copies.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -20,13 +20,14 @@ std::string get_domain(const FailureDomains& domains, NodeId node) {
 
 /// With three domains for each file, the nodes outside the two largest hold a third of all copies. So they must be at
 /// least a twelfth of the nodes, which gives each at most four times the usual load.
-std::uint32_t count_required_domains(const FailureDomains& domains) {
-  std::map<std::string_view, std::size_t> node_counts;
+std::uint32_t count_required_domains(const FailureDomains& domains, std::size_t unlabeled_count) {
+  std::map<std::string_view, std::size_t> node_counts{{default_domain, unlabeled_count}};
   for (const auto& [node, domain] : domains) ++node_counts[domain];
   std::multiset<std::size_t, std::greater<>> sizes{0, 0};
   for (const auto& entry : node_counts) sizes.insert(entry.second);
-  const std::size_t other_count = domains.size() - *sizes.begin() - *std::next(sizes.begin());
-  return 12 * other_count >= domains.size() ? storage::replication_factor : 2;
+  const std::size_t node_count = domains.size() + unlabeled_count;
+  const std::size_t other_count = node_count - *sizes.begin() - *std::next(sizes.begin());
+  return 12 * other_count >= node_count ? storage::replication_factor : 2;
 }
 
 /// The sum of these over some nodes exceeds the number of `voters` if they are a majority.
@@ -56,9 +57,9 @@ std::string parse_leaf_switch(std::string_view address, std::string_view pattern
   return switch_count != 0 && switch_count < names.size() ? names[switch_count - 1] : "";
 }
 
-void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers) {
+void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers, std::size_t unlabeled_count) {
   if (std::ranges::all_of(domains, [&](const auto& entry) { return entry.second == domains.begin()->second; })) return;
-  const std::uint32_t required_count = count_required_domains(domains);
+  const std::uint32_t required_count = count_required_domains(domains, unlabeled_count);
   for (StoragePeer& peer : peers) {
     peer.domain = get_domain(domains, peer.id);
     peer.required_domain_count = required_count;

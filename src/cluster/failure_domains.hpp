@@ -14,8 +14,8 @@ namespace reprise::cluster {
 std::string parse_leaf_switch(std::string_view address, std::string_view pattern);
 
 /// Sets the `domain` and `required_domain_count` of `peers`, if `domains` has several names. The nodes without a label
-/// then count as one domain.
-void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers);
+/// then count as one domain, and the run has `unlabeled_count` of them.
+void set_failure_domains(const FailureDomains& domains, std::span<StoragePeer> peers, std::size_t unlabeled_count = 0);
 
 /// Orders `candidates` for vacant ranks, so that each is in the domain with the fewest active nodes at its turn. Those
 /// in the domain of `lost_node` come last, since they may be lost too.

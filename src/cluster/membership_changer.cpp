@@ -76,27 +76,26 @@ void MembershipChanger::remove_obsolete_departures() {
     const auto& [node, departure] = entry;
     const auto member = std::ranges::find(members, node, &Member::node);
     if (member != members.end()) return member->incarnation != departure.incarnation;
-    return departure.is_drain ? membership_.non_voters.contains(node)
+    // An agent that has not been released may only be cut off.
+    return departure.is_drain ? departure.is_released && membership_.non_voters.contains(node)
                               : node_.get_run_time().value() > departure.run_time + termination_period;
   };
   if (std::erase_if(state.history.departures, is_obsolete) != 0) member_.apply_state(std::move(state));
 }
 
 std::size_t MembershipChanger::count_terminated_nodes() const {
-  return std::ranges::count_if(state_.history.departures, [this](const auto& entry) {
-    return !entry.second.is_drain && !entry.second.is_replaced && !find_rank(member_.get_active_nodes(), entry.first) &&
-           !member_.get_children().contains(entry.first);
+  const std::vector<MemberState> states = member_.list_states();
+  return std::ranges::count_if(state_.history.departures, [&](const auto& entry) {
+    return !entry.second.is_drain && !entry.second.is_replaced && !is_in_epoch(states.at(entry.first));
   });
 }
 
 void MembershipChanger::track_copies() {
-  std::vector<bool> is_holder(count_nodes(node_.config, membership_));
-  for (const Member& member : member_.get_active_nodes()) is_holder.at(member.node) = true;
-  for (const Member& spare : state_.spares) is_holder.at(spare.node) = !state_.history.is_leaving(spare);
-  for (NodeId node = 0; node < is_holder.size(); ++node) {
+  const std::vector<MemberState> states = member_.list_states();
+  for (NodeId node = 0; node < states.size(); ++node) {
     // The next checkpoint may be in progress.
-    is_holder[node] ? void(rebuild_sequences_.erase(node))
-                    : void(rebuild_sequences_.emplace(node, state_.sequence + 2));
+    is_copy_holder(states[node]) ? void(rebuild_sequences_.erase(node))
+                                 : void(rebuild_sequences_.emplace(node, state_.sequence + 2));
   }
 }
 
@@ -109,19 +108,19 @@ bool MembershipChanger::needs_checkpoint() const {
   const auto is_waiting = [this](const auto& entry) {
     const auto rebuild = rebuild_sequences_.find(entry.first);
     return rebuild != rebuild_sequences_.end() && state_.sequence < rebuild->second &&
-           (entry.second.is_drain || member_.get_children().contains(entry.first));
+           ((entry.second.is_drain && !membership_.non_voters.contains(entry.first)) ||
+            member_.get_children().contains(entry.first));
   };
   return std::ranges::any_of(state_.history.departures, is_waiting);
 }
 
 std::set<NodeId> MembershipChanger::list_staying_nodes() const {
   std::set<NodeId> nodes;
-  for (const Member& member : member_.get_active_nodes()) {
-    if (!state_.history.is_leaving(member)) nodes.insert(member.node);
-  }
-  for (const Member& spare : state_.spares) {
-    if (!state_.history.is_leaving(spare) && member_.get_children().at(spare.node).subtree.progress.saved_sequence != 0)
-      nodes.insert(spare.node);
+  const std::vector<MemberState> states = member_.list_states();
+  for (NodeId node = 0; node < states.size(); ++node) {
+    if (states[node] == MemberState::active ||
+        (is_staying(states[node]) && member_.get_children().at(node).subtree.progress.saved_sequence != 0))
+      nodes.insert(node);
   }
   return nodes;
 }
@@ -135,7 +134,9 @@ std::set<NodeId> MembershipChanger::choose_non_voters() const {
     staying_members.push_back({node});
   }
   for (const auto& [node, departure] : state_.history.departures) {
-    if (departure.is_drain && are_copies_rebuilt(node)) next.non_voters.insert(node);
+    // A node that has failed after its SIGTERM is a lost one.
+    const bool is_orderly = departure.is_drain || departure.is_released || member_.get_children().contains(node);
+    if (is_orderly && are_copies_rebuilt(node)) next.non_voters.insert(node);
   }
   const auto has_quorum = [&] { return create_quorum(node_.config, next).is_reached_by(staying_nodes); };
   // Two voters survive no more failures than three of which one is absent, and that one may return.
@@ -171,14 +172,35 @@ void MembershipChanger::change_voters(const std::set<NodeId>& non_voters) {
   committer_.propose_membership(std::move(next));
 }
 
-void MembershipChanger::release_leaving_nodes() {
+// A file has copies on three machines or on all, and one of them is that of an active node.
+bool MembershipChanger::has_staying_copies() const {
+  if (!state_.checkpoint || !node_.config.shared_directory.empty()) return true;
+  if (member_.get_acknowledged_sequence() < 2) return false;
+  const std::vector<MemberState> states = member_.list_states();
+  std::vector<Member> former_holders;
+  for (NodeId node = 0; node < states.size(); ++node) {
+    if (states[node] == MemberState::handing_over) return false;
+    if (!is_staying(states[node]) && !are_copies_rebuilt(node)) former_holders.push_back({node});
+  }
+  return storage::count_required_copies(node_.list_storage_peers(former_holders, state_.history)) <
+         storage::replication_factor;
+}
+
+void MembershipChanger::release_leaving_nodes(bool are_voters_settled) {
   if (state_.history.departures.empty()) return;
   if (!member_.get_quorum().is_reached_by(list_staying_nodes())) return;
+  const bool may_release_overdue = has_staying_copies();
+  const std::vector<MemberState> states = member_.list_states();
   EpochState state = state_;
-  for (const Member& spare : state_.spares) {
-    if (!state.history.is_leaving(spare) || !are_copies_rebuilt(spare.node)) continue;
-    state.history.departures.at(spare.node).is_released = true;
-    state.history.drained_nodes.insert(spare.node);
+  for (auto& [node, departure] : state.history.departures) {
+    const bool is_overdue = !departure.is_drain && node_.get_run_time().value() >= departure.run_time + drain_timeout;
+    if (states.at(node) != MemberState::providing_copies ||
+        !((are_voters_settled && are_copies_rebuilt(node)) || (is_overdue && may_release_overdue)))
+      continue;
+    departure.is_released = true;
+    state.history.drained_nodes.insert(node);
+    if (!node_.config.has_launcher && node < node_.config.nodes.size())
+      state.history.directory_hashes[node] = member_.get_children().at(node).subtree.progress.directory_hash;
   }
   if (state.history.departures != state_.history.departures) member_.apply_state(std::move(state));
 }
@@ -187,25 +209,36 @@ void MembershipChanger::advance(bool may_change_voters) {
   if (state_.is_stopping) return;
   remove_obsolete_departures();
   track_copies();
-  if (!committer_.can_propose_membership()) return;
+  const bool are_voters_settled = advance_voters(may_change_voters);
+  if (may_change_voters) release_leaving_nodes(are_voters_settled);
+}
+
+bool MembershipChanger::advance_voters(bool may_change_voters) {
+  if (!committer_.can_propose_membership()) return false;
   Membership next = membership_;
   if (const auto previous = std::exchange(next.previous_non_voters, std::nullopt)) {
     if (const std::vector<NodeId> removed_nodes = subtract_nodes(next.non_voters, *previous); !removed_nodes.empty()) {
       node_.log(fmt::format("the quorum no longer counts node{} {}; {} nodes vote", removed_nodes.size() > 1 ? "s" : "",
                             fmt::join(removed_nodes, ", "), count_nodes(node_.config, next) - next.non_voters.size()));
     }
-    return committer_.propose_membership(std::move(next));
+    committer_.propose_membership(std::move(next));
+    return false;
   }
   for (const Address& address : std::exchange(requested_nodes_, {})) {
     if (std::ranges::count(node_.config.nodes, address) + std::ranges::count(next.added_nodes, address) != 0) continue;
     next.non_voters.insert(count_nodes(node_.config, next));
     next.added_nodes.push_back(address);
   }
-  if (next.added_nodes != membership_.added_nodes) return committer_.propose_membership(std::move(next));
+  if (next.added_nodes != membership_.added_nodes) {
+    committer_.propose_membership(std::move(next));
+    return false;
+  }
   // Until the epoch has committed a record of its own, the program may refuse the one that it resumes from.
-  if (!may_change_voters || member_.get_acknowledged_sequence() < 2) return;
+  if (!may_change_voters || member_.get_acknowledged_sequence() < 2) return false;
   const std::set<NodeId> non_voters = choose_non_voters();
-  non_voters != membership_.non_voters ? change_voters(non_voters) : release_leaving_nodes();
+  if (non_voters == membership_.non_voters) return true;
+  change_voters(non_voters);
+  return false;
 }
 
 }  // namespace reprise::cluster

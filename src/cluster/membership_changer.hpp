@@ -1,8 +1,12 @@
 #pragma once
 
 #include "cluster/checkpoint_committer.hpp"
+#include "cluster/member_state.hpp"
 
 namespace reprise::cluster {
+
+/// After SIGTERM, a node waits so long for the checkpoints of its drain. Slurm kills a process 30 s after SIGTERM.
+inline constexpr Duration drain_timeout = std::chrono::seconds(24);
 
 /// The coordinator's policy for the Membership. A member of the epoch becomes a voter, and an absent or leaving node
 /// loses its vote once a checkpoint has all its copies elsewhere.
@@ -31,7 +35,12 @@ class MembershipChanger {
   [[nodiscard]] std::set<NodeId> list_staying_nodes() const;
   [[nodiscard]] std::set<NodeId> choose_non_voters() const;
   void change_voters(const std::set<NodeId>& non_voters);
-  void release_leaving_nodes();
+  /// Whether each file has a copy on a node that stays, although some copies are yet to be rebuilt.
+  [[nodiscard]] bool has_staying_copies() const;
+  /// Releases the leaving spares whose copies are rebuilt if `are_voters_settled`, and the overdue ones that it can.
+  void release_leaving_nodes(bool are_voters_settled);
+  /// Proposes the next version of the membership, if one is due. Returns whether the voters need no further change.
+  bool advance_voters(bool may_change_voters);
 
   Node& node_;
   EpochMember& member_;

@@ -44,6 +44,8 @@ struct Checkpoint {
   std::optional<Membership> membership{};          ///< Set only in the site's etcd. A disk has RunHistory::membership.
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
+  /// Whether only the disk of the rank 0 that has saved it holds some output.
+  [[nodiscard]] bool has_unreplicated_outputs() const;
 };
 
 inline constexpr std::size_t max_recovery_count = 100;
@@ -79,11 +81,11 @@ struct Member {
 
 /// An agent that is to leave the run: first its rank, then its copies, and then its vote.
 struct Departure {
-  std::uint64_t incarnation = 0;
-  bool is_drain = false;     ///< The user has requested it. Otherwise the agent has received SIGTERM.
-  Duration run_time{0};      ///< When it began.
-  bool is_released = false;  ///< The agent may exit.
-  bool is_replaced = false;  ///< Another machine has joined since.
+  std::uint64_t incarnation = 0;  ///< 0 until the agent of a node that was drained in its absence returns.
+  bool is_drain = false;          ///< The user has requested it. Otherwise the agent has received SIGTERM.
+  Duration run_time{0};           ///< When it began.
+  bool is_released = false;       ///< The agent may exit.
+  bool is_replaced = false;       ///< Another machine has joined since.
   bool operator==(const Departure&) const = default;
 };
 
@@ -141,12 +143,22 @@ struct RunHistory : RunIdentity {
   Membership membership{};
   std::map<NodeId, Departure> departures{};
   std::set<NodeId> drained_nodes{};                       ///< Those whose last agent has been released.
+  std::map<NodeId, std::uint64_t> directory_hashes{};     ///< Node::hash_directories() of the drained listed nodes.
+  std::set<NodeId> former_coordinators{};                 ///< Since `first_epoch`. They have delivered some outputs.
   std::optional<std::uint32_t> requested_active_count{};  ///< By `reprise resize`.
   std::uint32_t grown_active_count = 0;  ///< The most members at the join of a machine, without the command's spares.
 
   [[nodiscard]] std::uint32_t get_target_active_count(const AgentConfig& config) const {
     if (config.options.is_sequential) return 1;
     return requested_active_count.value_or(std::max(config.target_active_count, grown_active_count));
+  }
+  /// Whether the machine of rank 0 gets output files that the other machines do not see.
+  [[nodiscard]] bool has_separate_outputs(const AgentConfig& config) const {
+    return sharing == Sharing::refuted && config.output_location != OutputLocation::local;
+  }
+  /// Whether the promises of an agent that would overwrite the run `overwritten_run_id` bind it in this run.
+  [[nodiscard]] bool is_bound_by_promises(const std::string& overwritten_run_id) const {
+    return overwritten_run_id.empty() || overwritten_run_id == run_id;
   }
   [[nodiscard]] bool is_leaving(const Member& member) const {
     const auto entry = departures.find(member.node);
@@ -227,7 +239,8 @@ struct Failure {
     node_silent,
     link_lost,
     link_silent,
-    handover,  ///< No failure: the programs stand by at a checkpoint, so that the active nodes can change.
+    handover,    ///< No failure: the programs stand by at a checkpoint, so that the active nodes can change.
+    evacuation,  ///< A handover after SIGTERM is overdue, so the active nodes change without a further checkpoint.
     program_suspended,
     program_crashed,
     program_killed,
@@ -277,10 +290,13 @@ struct Join {
   std::uint64_t shared_argument_hash = 0;  ///< See AgentConfig.
   std::string failure_domain{};            ///< The same.
   std::optional<Address> address{};        ///< That of the sender's id, according to the sender.
+  bool is_current = false;                 ///< See ProbeResponse.
+  std::string overwritten_run_id{};        ///< See Node::get_overwritten_run_id().
 };
 /// Answers the Join of a node whose id belongs to another address, or to none.
 struct JoinRefusal {
   std::string message;
+  std::uint64_t incarnation = 0;  ///< That of the Join. Another agent with the same id may have connected since.
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
 struct RunInProgress {
@@ -291,12 +307,14 @@ struct Redirect {
   std::vector<Address> added_nodes{};  ///< See Membership.
   std::string run_id{};                ///< Set if it answers no message. It then applies only to a node of that run.
   std::uint64_t argument_hash = 0;     ///< With `run_id`: identifies the run to a node that has no state.
+  std::uint64_t directory_hash = 0;    ///< With `run_id`: that of the recipient's drained agent, or 0.
 };
 /// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
 struct Probe {
   std::uint64_t failed_epoch = 0;  ///< The sender knows that this epoch and all lower ones have ended.
   bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
   CommandEnd command_end{};
+  std::string run_id{};  ///< Set if the sender has been in an epoch since it started.
 };
 /// Whose saved states a restarted agent's state stands for.
 enum class StateScope : std::uint8_t {
@@ -308,6 +326,11 @@ enum class StateScope : std::uint8_t {
 struct StoredMembership {
   std::string run_id;
   Membership membership;
+};
+/// The neighbours whose connections have closed in an agent's last epoch, since that has last admitted a spare.
+struct ObservedExits {
+  std::set<NodeId> nodes{};
+  std::vector<NodeId> members{};  ///< Of the epoch, at the last of those exits.
 };
 /// The answer to a Probe.
 struct ProbeResponse {
@@ -332,6 +355,7 @@ struct ProbeResponse {
   std::uint64_t coordinator_epoch = 0;     ///< See find_coordinator_epoch().
   std::string failure_domain{};            ///< See AgentConfig.
   StoredMembership stored_membership{};    ///< See Node.
+  ObservedExits exits{};
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -400,6 +424,8 @@ struct EpochState {
   bool are_copies_leaving = false;       ///< The nodes that have received SIGTERM may hold all copies of a pack.
   std::string missing_copy_message{};    ///< Set while a node waits for a file of which no copy is reachable.
   bool is_membership_committed = false;  ///< A quorum has saved `history.membership` in this epoch.
+  /// Machines or failure domains have been added, which the programs of this epoch do not consider for their copies.
+  bool is_placement_outdated = false;
 
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};
@@ -449,6 +475,7 @@ struct SubtreeProgress {
   std::string storage_progress;
   /// Of a spare: whether it finds the coordinator's state in the shared directory. Empty until it has looked.
   std::optional<bool> is_shared_state_visible;
+  std::uint64_t directory_hash = 0;          ///< Of a spare. See Node::hash_directories().
   Sharing sharing = Sharing::unknown;        ///< The highest of any program.
   std::uint64_t saved_membership_count = 0;  ///< All nodes have fsynced the Membership whose version is one less.
   bool operator==(const SubtreeProgress&) const = default;

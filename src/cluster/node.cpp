@@ -1,6 +1,7 @@
 #include "cluster/node.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cstring>
@@ -123,6 +124,11 @@ std::uint64_t Node::generate_random_number() const {
   return number;
 }
 
+std::uint64_t Node::hash_directories() const {
+  const std::string paths = config.directory + '\n' + working_directory_.native();
+  return XXH3_64bits(paths.data(), paths.size()) | 1U;
+}
+
 std::string Node::describe(NodeId node) const {
   if (config.is_local || node >= config.get_node_count()) return fmt::format("node {}", node);
   return fmt::format("node {} ({})", node, config.get_node(node).host);
@@ -131,9 +137,15 @@ std::string Node::describe(NodeId node) const {
 std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& members, const RunHistory& history) const {
   std::vector<StoragePeer> member_peers;
   member_peers.reserve(members.size());
-  for (const Member& member : members)
-    member_peers.emplace_back(storage_peers_.at(member.node)).is_leaving = history.is_leaving(member);
-  set_failure_domains(history.failure_domains, member_peers);
+  for (const Member& member : members) {
+    StoragePeer& peer = member_peers.emplace_back(storage_peers_.at(member.node));
+    peer.is_leaving = history.is_leaving(member);
+    peer.incarnation = member.incarnation;
+  }
+  std::size_t unlabeled_count = 0;
+  for (NodeId node = 0; node < count_nodes(config, history.membership); ++node)
+    unlabeled_count += !history.failure_domains.contains(node) && !history.membership.non_voters.contains(node) ? 1 : 0;
+  set_failure_domains(history.failure_domains, member_peers, unlabeled_count);
   return member_peers;
 }
 

@@ -32,6 +32,13 @@ class Node {
   }
   [[nodiscard]] std::uint64_t generate_random_number() const;
   [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
+  /// The run whose epochs `state.promised_epoch` counts, if this agent would delete it to join another one. Else empty.
+  [[nodiscard]] std::string get_overwritten_run_id() const {
+    const bool has_open_promise = state.promised_epoch > std::max(state.last_epoch, config.journal_epoch);
+    return config.is_overwrite && !is_current && !has_open_promise ? state.history.run_id : "";
+  }
+  /// Identifies the node's directory and its working directory.
+  [[nodiscard]] std::uint64_t hash_directories() const;
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
   [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members,
@@ -86,6 +93,7 @@ class Node {
   std::set<NodeId> former_neighbours;
   /// Set once the site's etcd has had a newer membership than the disks that this agent could reach as a candidate.
   StoredMembership stored_membership;
+  ObservedExits exits;
   Peers peers;
   StateFile state_file;
   MetadataStoreDriver metadata_store_driver;
@@ -107,6 +115,7 @@ class Node {
   std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.
   std::map<NodeId, std::uint64_t> known_incarnations_;
+  const Path working_directory_ = platform.get_disk().resolve_path(".");
   std::string adopted_run_id_;
   std::optional<Duration> run_time_origin_;
   MetadataStoreConfig metadata_store_;

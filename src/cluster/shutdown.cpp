@@ -1,5 +1,7 @@
 #include "cluster/shutdown.hpp"
 
+#include <fmt/format.h>
+
 #include "cluster/checkpoint_choice.hpp"
 
 namespace reprise::cluster {
@@ -22,11 +24,27 @@ Shutdown::Shutdown(Node& node, Outcome outcome, const Route& route)
   record_outcome();
 }
 
+void Shutdown::report_incomplete_outputs() {
+  const AgentConfig& config = node_.config;
+  const RunHistory& history = node_.state.history;
+  const NodeId coordinator = outcome_.rank_zero_id;
+  if (outcome_.exit_status != 0 || !node_.is_current || !history.has_separate_outputs(config)) return;
+  for (const NodeId node : history.former_coordinators) {
+    // A launcher also hears of the machines that have left.
+    if (config.id != (config.has_launcher ? coordinator : node) ||
+        config.get_node(node).host == config.get_node(coordinator).host)
+      continue;
+    node_.log(fmt::format("the output files on {} are incomplete; the complete ones are on {}", node_.describe(node),
+                          node_.describe(coordinator)));
+  }
+}
+
 void Shutdown::record_outcome() {
   node_.standbys.clear();
   const bool is_refused = outcome_.is_mismatch && node_.is_current;
   if (is_refused) node_.state.history.argument_hash.reset();
   if (record_program_end(outcome_, node_.state) || is_refused) node_.save_state();
+  report_incomplete_outputs();
   node_.host.emit_event(outcome_);
   if (node_.config.has_launcher || !node_.is_current) return;
   if (!outcome_.run_id.empty()) node_.state.command_end = {node_.command_id, outcome_.epoch};

@@ -35,6 +35,8 @@ class Shutdown {
  private:
   void send_outcome(const std::vector<NodeId>& peers);
   void record_outcome();
+  /// Says where the complete outputs are, if a former coordinator's machine has only some of them.
+  void report_incomplete_outputs();
   [[nodiscard]] std::optional<EndNotice> create_end_notice() const;
 
   Node& node_;

@@ -58,7 +58,7 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
     // A launcher starts a further agent without waiting for the membership.
     if (!node_.config.has_launcher && !pending_refusals_.contains(peer))
       pending_refusals_[peer] = {join, request_confirmation()};
-  } else if (join.promised_epoch > state.epoch) {
+  } else if (join.promised_epoch > state.epoch && state.history.is_bound_by_promises(join.overwritten_run_id)) {
     member_.fail(Failure::Kind::rejoin, peer,
                  fmt::format("{} has promised epoch {}", node_.describe(peer), join.promised_epoch));
   } else if (active_node != member_.get_active_nodes().end()) {
@@ -80,7 +80,8 @@ void SpareAdmission::refuse_unknown_nodes(const SubtreeProgress& progress) {
     if (!is_confirmed(join, progress)) return false;
     if (!has_matching_id(node, join.request)) {
       node_.peers.send(node, JoinRefusal{fmt::format("the run has no node {} at {}; start this node again with --join",
-                                                     node, format_address(join.request.address.value_or(Address{})))});
+                                                     node, format_address(join.request.address.value_or(Address{}))),
+                                         join.request.incarnation});
     }
     return true;
   });
@@ -102,7 +103,7 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
   RunHistory history = member_.get_state().history;
   for (const Member& spare : spares) {
     const Join& join = pending_joins_.at(spare.node).request;
-    record_member(node_.config, spare.node, join.shared_argument_hash, join.failure_domain, history);
+    record_member(node_.config, spare, join.is_current, join.shared_argument_hash, join.failure_domain, history);
   }
   member_.add_spares(spares, std::move(history));
   for (const Member& spare : spares) {

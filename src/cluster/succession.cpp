@@ -59,7 +59,7 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   const bool is_node_lost = failure.kind <= Kind::node_silent;
   // The other kinds need every node's account.
   if (!is_node_lost && failure.kind != Kind::program_suspended && failure.kind != Kind::program_killed &&
-      failure.kind != Kind::handover)
+      failure.kind != Kind::handover && failure.kind != Kind::evacuation)
     return std::nullopt;
   // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
   const std::uint32_t rank = find_rank(active_nodes, config.id).value_or(UINT32_MAX);
@@ -72,9 +72,12 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   std::vector<NodeId> replaced_nodes;
   for (const Member& member : active_nodes) {
     const bool is_lost = is_node_lost && member.node == failure.suspect;
-    if (is_lost || state.history.is_leaving(member)) replaced_nodes.push_back(member.node);
+    // Only rank 0 can give copies to the outputs on its disk.
+    const bool is_leaving = state.history.is_leaving(member) && !(member == active_nodes[0] && state.checkpoint &&
+                                                                  state.checkpoint->has_unreplicated_outputs());
+    if (is_lost || is_leaving) replaced_nodes.push_back(member.node);
     // A leaving node keeps its vote and provides its copies.
-    if (!is_lost && state.history.is_leaving(member)) request.spares.push_back(member);
+    if (!is_lost && is_leaving) request.spares.push_back(member);
   }
   return replace_active_nodes(config, state.history, std::move(request), replaced_nodes);
 }
