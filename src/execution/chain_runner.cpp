@@ -44,14 +44,14 @@ ChainRunner::ChainRunner(std::span<const Operation> ring, std::size_t worker_cou
 
 ChainRunner::Link& ChainRunner::get_link(const Operation& task) { return links_[&task - ring_]; }
 
-void ChainRunner::link_task(const Operation& task, std::uint64_t first_pending) {
+void ChainRunner::link_task(const Operation& task, std::uint64_t first_operation) {
   if (links_.empty()) links_ = std::vector<Link>(ring_mask_ + 1);
   Link& link = get_link(task);
   link.next.store(nullptr, std::memory_order_relaxed);
   link.is_open.store(false, std::memory_order_relaxed);
   link.has_run = false;
   for (const std::uint32_t distance : task.get_distances()) {
-    if (distance > task.index - first_pending) return;
+    if (distance > task.index - first_operation) return;
     const Operation& previous = ring_[(task.index - distance) & ring_mask_];
     if (previous.plan->is_chained &&
         detail::encode_placement(previous.plan->placement) == detail::encode_placement(task.plan->placement)) {
@@ -70,7 +70,8 @@ bool ChainRunner::has_outside_predecessor(const Operation& task, const Chain& ch
 }
 
 // An operation outside the chain that uses the value is unfinished, since it follows `writer`. So are its successors,
-// and the last of those that uses the tile is a direct predecessor of the write-discard.
+// and the last of those that uses the tile is a direct predecessor of the write-discard. The uses of a compiled
+// fragment have no edges, so the links end there, and no later write-discard is found.
 bool ChainRunner::is_temporary(const Operation& writer, const Tile* tile, const Chain& chain) {
   const Operation* task = get_next(writer);
   for (int count = 0; task != nullptr && count < max_search_length; ++count, task = get_next(*task)) {

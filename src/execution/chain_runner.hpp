@@ -18,8 +18,9 @@ class ChainRunner {
  public:
   ChainRunner(std::span<const Operation> ring, std::size_t worker_count, std::size_t strip_bytes);
 
-  /// The issuing thread calls this for each task with OperationPlan::is_chained, before it activates the task.
-  void link_task(const Operation& task, std::uint64_t first_pending);
+  /// The issuing thread calls this for each task with OperationPlan::is_chained, before it activates the task. It
+  /// links no task before `first_operation`, which must be a value of Scheduler::get_first_linked_operation().
+  void link_task(const Operation& task, std::uint64_t first_operation);
   /// It calls this once the futures of that task have arrived.
   void open_gate(const Operation& task) { get_link(task).is_open.store(true, std::memory_order_release); }
 

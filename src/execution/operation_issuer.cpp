@@ -174,7 +174,7 @@ void OperationIssuer::gate_operation(Operation& operation, bool is_blocked) {
   const std::uint64_t index = operation.index;
   operation.gate_count = is_blocked ? Operation::blocking_gate + 1 : 1;
   if (plan.kind == OperationKind::task) {
-    if (plan.is_chained) scheduler_.get_chains().link_task(operation, scheduler_.get_first_pending());
+    if (plan.is_chained) scheduler_.get_chains().link_task(operation, scheduler_.get_first_linked_operation());
     if (plan.is_index && plan.task->has_result) {
       FutureState& results = get_state(operation.record->result);
       results.is_ready = false;

@@ -328,7 +328,7 @@ void Scheduler::publish() {
 
 void Scheduler::add_fragment(const WorkerSchedule& schedule, LaunchArena& arena, std::uint64_t first_operation,
                              std::uint64_t position) {
-  issued_count_ = first_operation + schedule.operation_count;
+  compiled_end_ = issued_count_ = first_operation + schedule.operation_count;
   schedules_.add_fragment(schedule, arena, first_operation, position);
   start_fragments();
   if (!is_running_fragments()) return;

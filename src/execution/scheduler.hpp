@@ -63,6 +63,9 @@ class Scheduler {
   [[nodiscard]] std::uint64_t get_issued_count() const { return issued_count_; }
   /// All operations before this one have finished.
   [[nodiscard]] std::uint64_t get_first_pending() const { return first_pending_; }
+  /// From this operation on, every use of data has its edges. A compiled fragment has none to the other operations, and
+  /// its slots in the ring are stale, so whatever infers something from edges must not look further back.
+  [[nodiscard]] std::uint64_t get_first_linked_operation() const { return std::max(first_pending_, compiled_end_); }
   [[nodiscard]] std::uint64_t get_free_count() const { return window_size_ - (issued_count_ - first_pending_); }
   [[nodiscard]] bool is_drained() const { return first_pending_ == issued_count_; }
   Operation& get_operation(std::uint64_t index) { return ring_[index & ring_mask_]; }
@@ -320,6 +323,7 @@ class Scheduler {
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
+  std::uint64_t compiled_end_ = 0;  ///< Follows the last operation of the latest compiled fragment.
   std::uint64_t retired_lane_task_count_ = 0;  ///< Of compiled fragments.
   std::optional<std::uint64_t> cached_tile_;   ///< The encoded placement of the last task, if its tile is large.
   bool is_ordered_by_tile_ = false;
