@@ -53,7 +53,8 @@ std::array<std::uint64_t, 2> Peer::hash_tiles(std::uint32_t begin, std::uint32_t
   std::array<std::uint64_t, 2> hashes{};
   for (std::size_t field = 0; field < hashes.size(); ++field) {
     for (std::uint32_t tile = begin; tile < end; ++tile) {
-      hashes[field] += reprise::hash_tile(std::as_bytes(std::span(fields_[field][tile].words)), tile);
+      const std::span words(fields_[field][tile].words);
+      hashes[field] += reprise::hash_tile(std::as_bytes(words), tile, words.size() > 1);
     }
   }
   return hashes;

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <type_traits>
 #include <vector>
 
@@ -93,13 +94,26 @@ class GridView {
         row_stride_(shape.get_stride(1)),
         plane_stride_(shape.get_stride(2)),
         begin_(shape.begin),
-        end_(shape.end) {}
+        end_(shape.end),
+        padded_size_(shape.has_ghost_cells ? shape.get_stride(max_axis_count) : 0) {}
 
   /// The tile owns the coordinates [get_begin(axis), get_end(axis)).
   [[nodiscard]] std::int64_t get_begin(std::size_t axis) const { return begin_[axis]; }
   [[nodiscard]] std::int64_t get_end(std::size_t axis) const { return end_[axis]; }
   Element& operator()(std::int64_t x, std::int64_t y = 0, std::int64_t z = 0) const {
     return data_[origin_ + x + y * row_stride_ + z * plane_stride_];
+  }
+
+  /// Calls `visit` with the bytes of the bounds, and then with those of each run of the accessible cells.
+  template <class Visitor>
+  void for_each_block(const Visitor& visit) const {
+    visit(std::as_bytes(std::span(begin_)));
+    visit(std::as_bytes(std::span(end_)));
+    if (padded_size_ != 0) return visit(std::as_bytes(std::span(data_, padded_size_)));
+    for (std::int64_t z = begin_[2]; z < end_[2]; ++z) {
+      for (std::int64_t y = begin_[1]; y < end_[1]; ++y)
+        visit(std::as_bytes(std::span(&(*this)(begin_[0], y, z), end_[0] - begin_[0])));
+    }
   }
 
  private:
@@ -109,6 +123,7 @@ class GridView {
   std::int64_t plane_stride_;
   ViewShape::Coordinates begin_;
   ViewShape::Coordinates end_;
+  std::int64_t padded_size_;  ///< 0 for an interior.
 };
 
 template <class T>

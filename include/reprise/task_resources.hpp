@@ -1,12 +1,12 @@
 // What a running task may use besides its parameters. None of it is part of the stream or of a checkpoint.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <ranges>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "reprise/detail/values.hpp"
 
@@ -31,6 +31,31 @@ CacheInput get_input_bytes(const T& input) {
   }
 }
 
+template <class T>
+concept CellView = requires(const T& view, void (*visit)(CacheInput)) { view.for_each_block(visit); };
+
+/// Whether `T` is a range whose elements hold the addresses of their values.
+template <class T>
+constexpr bool has_indirect_elements() {
+  if constexpr (std::ranges::contiguous_range<const T>) {
+    using Element = std::ranges::range_value_t<T>;
+    return CellView<Element> || std::ranges::borrowed_range<Element> || has_indirect_elements<Element>();
+  }
+  return false;
+}
+
+template <class T>
+void append_input_bytes(const T& input, std::vector<CacheInput>& blocks) {
+  if constexpr (CellView<T>) {
+    input.for_each_block([&](CacheInput block) { blocks.push_back(block); });
+  } else if constexpr (has_indirect_elements<T>()) {
+    for (const auto& element : input) append_input_bytes(element, blocks);
+    blocks.emplace_back();
+  } else {
+    blocks.push_back(get_input_bytes(input));
+  }
+}
+
 /// Its address identifies `Build`.
 template <auto Build>
 inline char builder_tag = 0;
@@ -46,11 +71,14 @@ std::span<T> allocate_scratch(std::size_t count) {
 }
 
 /// Returns a shared_ptr to `Build(inputs...)`, which must depend on nothing else. A node keeps one result for each
-/// `Build` and `tile`, and builds it again if the bytes of the inputs differ. Every call hashes those bytes.
+/// `Build` and `tile`, and builds it again if the bytes of the inputs differ. Every call hashes those bytes: the
+/// elements of a view, with its ghost cells. It follows no pointer inside a structure.
 template <auto Build, class... Inputs>
 auto get_cached(std::size_t tile, const Inputs&... inputs) {
   using Result = const decltype(Build(inputs...));
-  const std::array<detail::CacheInput, sizeof...(Inputs)> bytes{detail::get_input_bytes(inputs)...};
+  std::vector<detail::CacheInput> bytes;
+  bytes.reserve(sizeof...(Inputs));
+  (detail::append_input_bytes(inputs, bytes), ...);
   const auto build = [&] { return std::shared_ptr<const void>(new Result(Build(inputs...))); };
   return std::static_pointer_cast<Result>(
       detail::get_cached_object(&detail::builder_tag<Build>, tile, bytes, std::ref(build)));

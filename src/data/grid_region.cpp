@@ -14,6 +14,22 @@ bool has_same_numbering(const GhostLayout& left, const GhostLayout& right) {
          });
 }
 
+/// Whether both grids have the same cells, and give each the same index. The cost is in proportion to the rows.
+bool has_same_cells(const GhostLayout& left, const GhostLayout& right) {
+  if (left.has_omitted_tiles() || right.has_omitted_tiles() || left.get_offsets().back() != right.get_offsets().back())
+    return false;
+  ViewShape::Coordinates end{};
+  for (std::size_t axis = 0; axis < end.size(); ++axis) {
+    end[axis] = left.get_cuts(axis).back();
+    if (right.get_cuts(axis).back() != end[axis]) return false;
+  }
+  std::vector<IndexRange> left_runs;
+  std::vector<IndexRange> right_runs;
+  left.append_box({}, end, left_runs);
+  right.append_box({}, end, right_runs);
+  return left_runs == right_runs;
+}
+
 }  // namespace
 
 bool GridRegion::applies_to_field(const IndexSet& indices, const GhostLayout* field_layout,
@@ -23,7 +39,7 @@ bool GridRegion::applies_to_field(const IndexSet& indices, const GhostLayout* fi
   if (field_layout == nullptr || field_layout->get_axes().empty())
     return kind != Kind::box || field_offsets == grid->get_offsets();
   if (has_same_numbering(*grid, *field_layout)) return true;
-  if (kind == Kind::whole) return field_offsets.back() == indices.get_size();
+  if (kind == Kind::whole) return has_same_cells(*grid, *field_layout);
   const std::span axes = field_layout->get_axes();
   if (axes.size() != grid->get_axes().size()) return false;
   for (std::size_t axis = 0; axis < axes.size(); ++axis) {

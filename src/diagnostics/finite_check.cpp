@@ -145,6 +145,20 @@ const FiniteCheck::Field& FiniteCheck::find_field(std::uint32_t slot, std::uint6
       ->field;
 }
 
+std::string FiniteCheck::describe_non_finite_cell(std::uint32_t slot, std::span<const std::byte> elements,
+                                                  std::size_t first_element, std::size_t element_size) const {
+  const Field& field = find_field(slot, ~std::uint64_t{0});
+  const auto has_non_finite =
+      field.float_scalar == ScalarType::float32 ? has_non_finite_scalar<float> : has_non_finite_scalar<double>;
+  if (field.is_exempt || field.float_scalar == ScalarType::none || !has_non_finite(elements)) return {};
+  std::size_t index = 0;
+  while (!has_non_finite(elements.subspan(index * element_size, element_size))) ++index;
+  const std::size_t element = first_element + index;
+  const auto cell =
+      field.grid ? field.grid->find_cell(element) : ViewShape::Coordinates{static_cast<std::int64_t>(element)};
+  return fmt::format("{} of field \"{}\"", describe_cell(field, cell, 0), field.name);
+}
+
 FiniteTaskCheck::FiniteTaskCheck(const FiniteCheck& check, const TaskType& task, const TaskContext& context,
                                  OriginFinder find_origin, std::uint64_t position)
     : check_(check), task_(task), context_(context), find_origin_(std::move(find_origin)), position_(position) {

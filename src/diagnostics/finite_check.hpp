@@ -42,6 +42,10 @@ class FiniteCheck {
   /// For any thread. The result is valid until the task at `position` has finished.
   [[nodiscard]] const Field& find_field(std::uint32_t slot, std::uint64_t position) const;
   [[nodiscard]] bool is_exempt(std::string_view name) const;
+  /// Names the first non-finite cell among `elements`, which start at `first_element` of the latest field in `slot`.
+  /// The result is empty if there is none, or if the field is not checked.
+  [[nodiscard]] std::string describe_non_finite_cell(std::uint32_t slot, std::span<const std::byte> elements,
+                                                     std::size_t first_element, std::size_t element_size) const;
 
  private:
   struct Creation {

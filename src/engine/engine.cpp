@@ -75,10 +75,19 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
     executor_.run_until(is_done);
     executor_.flush_before_return();
   };
+  stream_.gather_entries = [this](std::string entries, std::function<void(std::string_view)> consume) {
+    start_collective({.purpose = Collectives::Purpose::restoration,
+                      .contribute = [entries = std::move(entries)] { return entries; },
+                      .finish = [consume = std::move(consume)](const std::string& total) {
+                        consume(total);
+                        return std::string();
+                      }});
+  };
 }
 
 Engine::~Engine() {
   stream_.block_until = nullptr;
+  stream_.gather_entries = nullptr;
   executor_.stop();
   replayer_.discard_all_recordings(tracer_);
   stream_.state.arena_cursor = stream_.state.arena_end = nullptr;

@@ -25,7 +25,8 @@ EpochRuntime::EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resume
   engine_.publish_mark();
 }
 
-void EpochRuntime::wait_for_value(const FutureState& future) {
+void EpochRuntime::wait_for_value(FutureState& future) {
+  if (std::exchange(future.is_unverified, false)) future_router_.start_verification();
   if (load_monitor_) load_monitor_->record_wait(future.position);
   block_until(
       [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });

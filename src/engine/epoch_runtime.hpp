@@ -46,7 +46,7 @@ class EpochRuntime {
     engine_.get_executor().flush_before_return();
   }
   /// Blocks until the program may read the value of the replicated `future`.
-  void wait_for_value(const FutureState& future);
+  void wait_for_value(FutureState& future);
   /// Blocks until all nodes are known to run the same program.
   void wait_for_identity();
   /// Starts `request`, and blocks for its result.

@@ -43,6 +43,11 @@ void FutureRouter::start_replication(FutureState& future) {
   engine_.start_collective(std::move(request));
 }
 
+void FutureRouter::start_verification() {
+  ++open_replication_count_;
+  engine_.start_collective({.on_result = [this](const std::string&) { --open_replication_count_; }});
+}
+
 void FutureRouter::start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
                                      FutureState& result) {
   for (detail::FutureHeader* future : futures) get_state(future).record_use(result.position);

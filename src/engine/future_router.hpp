@@ -18,6 +18,8 @@ class FutureRouter {
   void route_future(FutureState& future, std::uint32_t destination, MessageKey key);
   /// Starts to send the value of `future` to all nodes.
   void start_replication(FutureState& future);
+  /// Compares the digests of all nodes, as a replication of no value.
+  void start_verification();
   /// Starts to reduce `futures` into `result` on all nodes, or to gather them if there is no `reduction`.
   void start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
                          FutureState& result);

@@ -323,7 +323,7 @@ class Scheduler {
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
-  std::uint64_t compiled_end_ = 0;  ///< Follows the last operation of the latest compiled fragment.
+  std::uint64_t compiled_end_ = 0;             ///< Follows the last operation of the latest compiled fragment.
   std::uint64_t retired_lane_task_count_ = 0;  ///< Of compiled fragments.
   std::optional<std::uint64_t> cached_tile_;   ///< The encoded placement of the last task, if its tile is large.
   bool is_ordered_by_tile_ = false;

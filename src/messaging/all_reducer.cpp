@@ -48,7 +48,8 @@ void AllReducer::start_reduction(StreamMark mark, Reduction reduction, std::span
   const auto has_room = [this] { return started_count_ - first_open_ < max_open_count; };
   if (!has_room()) execution_.block_until(has_room);
   State& state = open_state(started_count_++ % states_.size(), layout_.node_index, mark);
-  const auto& pattern = patterns_[may_omit_empty_nodes && started_count_ % full_reduction_interval != 0 ? 1 : 0];
+  result.is_unverified = may_omit_empty_nodes && started_count_ % full_reduction_interval != 0;
+  const auto& pattern = patterns_[result.is_unverified ? 1 : 0];
   if (state.pattern != pattern) state.pattern = pattern;
   state.reduction = reduction;
   state.environment = get_float_environment();
@@ -159,9 +160,10 @@ std::string AllReducer::fold_records(const State& state) {
 }
 
 void AllReducer::finish_reduction(State& state) {
-  if (state.has_result && state.message.size() != sizeof(Header) + (*state.result)->type.size)
+  FutureState& future = **state.result;
+  future.value = state.has_result ? state.message.substr(sizeof(Header)) : fold_records(state);
+  if (future.value.size() != future.type.size && !future.has_overflow())
     throw_malformed_message(state.mark.position - 1);
-  (*state.result)->value = state.has_result ? state.message.substr(sizeof(Header)) : fold_records(state);
   const FutureReference result = *std::move(state.result);
   state.result.reset();
   free_states_.push_back(std::move(states_[state.index]));

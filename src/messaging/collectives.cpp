@@ -47,10 +47,13 @@ bool Collectives::start_if_critical(StreamMark mark, Reduction reduction,
   const std::size_t critical_count = std::ranges::count_if(recent_results_, [](const auto& future) {
     return future && (*future)->is_used && (*future)->first_use_position - (*future)->position <= max_critical_distance;
   });
+  // A wait needs the digests of all nodes, and a full reduction compares them sooner than a further collective.
+  const bool is_awaited =
+      std::ranges::any_of(recent_results_, [](const auto& future) { return future && (*future)->is_logged; });
   recent_results_[recent_result_count_++ % recent_results_.size()].emplace(result);
   if (2 * critical_count < recent_results_.size()) return false;
   ++call_count_;
-  all_reducer_.start_reduction(mark, reduction, futures, result, may_omit_empty_nodes());
+  all_reducer_.start_reduction(mark, reduction, futures, result, may_omit_empty_nodes() && !is_awaited);
   return true;
 }
 

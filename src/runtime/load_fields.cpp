@@ -84,6 +84,8 @@ constexpr const char* record_key = "record";
 constexpr const char* unpacking_key = "unpacking";
 /// Likewise, with the encoded CellMask.
 constexpr const char* cell_mask_key = "cell-mask";
+/// Likewise, with that of the grid from which the array was saved.
+constexpr const char* saved_mask_key = "saved-mask";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -204,6 +206,27 @@ void read_packed_piece(const zarr::Array& array, const zarr::Box& box, const sto
   }
 }
 
+/// Copies the `values` of `cells` to those that are `elements` of the field, unless the saved grid had omitted them.
+void copy_masked_values(const zarr::MetadataFiles& metadata, std::span<const ElementRange> cells,
+                        std::span<const std::byte> values, std::size_t element_size, std::span<std::byte> elements) {
+  const auto find_mask = [&](const char* key) {
+    return metadata.contains(key) ? std::optional(storage::decode<storage::CellMask>(metadata.at(key))) : std::nullopt;
+  };
+  const auto select_elements = [&, mask = find_mask(cell_mask_key)](std::span<const std::byte> source, std::size_t size) {
+    std::vector<std::byte> selected(elements.size() / element_size * size);
+    mask ? mask->select_elements(cells, source, size, selected) : void(std::ranges::copy(source, selected.begin()));
+    return selected;
+  };
+  const std::vector<std::byte> loaded = select_elements(values, element_size);
+  const auto saved_mask = find_mask(saved_mask_key);
+  if (!saved_mask) return void(std::ranges::copy(loaded, elements.begin()));
+  const std::vector<std::byte> is_filled = select_elements(saved_mask->find_filled_cells(cells, values, element_size), 1);
+  for (std::size_t index = 0; index < is_filled.size(); ++index) {
+    if (is_filled[index] == std::byte{0})
+      std::memcpy(&elements[index * element_size], &loaded[index * element_size], element_size);
+  }
+}
+
 /// Returns 0 if this node does not see the same chunks as node 0.
 void load_piece(const TaskContext& context) {
   auto arguments = storage::decode<LoadArguments>(view_elements(context.get_arguments()));
@@ -246,15 +269,14 @@ void load_piece(const TaskContext& context) {
                   : zarr::read_piece(array, box, values, open_file);
       };
       const auto mask = arguments.view.metadata.find(cell_mask_key);
-      if (mask == arguments.view.metadata.end()) {
+      if (mask == arguments.view.metadata.end() && !arguments.view.metadata.contains(saved_mask_key)) {
         read_values(destination);
       } else if (!destination.empty()) {
         const std::size_t element_size = context.access_types[0].element.size;
         std::vector<std::byte> values(
             std::reduce(box.shape.begin(), box.shape.end(), element_size / array.component_count, std::multiplies()));
         read_values(values);
-        storage::decode<storage::CellMask>(mask->second)
-            .select_elements(layout.list_elements(piece), values, element_size, destination);
+        copy_masked_values(arguments.view.metadata, layout.list_elements(piece), values, element_size, destination);
       }
     }
     is_loaded = 1;
@@ -570,6 +592,14 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
       arguments.back().view.metadata[unpacking_key] = storage::encode(*unpacking);
     if (const GhostLayout* grid = find_masked_grid(frontend, field.field))
       arguments.back().view.metadata[cell_mask_key] = storage::encode(storage::CellMask::create_for_grid(*grid));
+    const zarr::Array& array = arrays[arguments.size() - 1].array;
+    if (const std::string text = array.get_text_attribute(zarr::omitted_tiles_attribute);
+        !text.empty() && !array.is_foreign && !record && !arrays[arguments.size() - 1].unpacking) {
+      call_with_store_errors("load_fields", site, path, [&] {
+        if (const auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count))
+          arguments.back().view.metadata[saved_mask_key] = storage::encode(*mask);
+      });
+    }
     names.push_back(field.name);
   }
   std::vector<std::string> stamps;

@@ -115,7 +115,7 @@ class ParallelBackend final : public Backend {
       epoch.wait_for_identity();
     });
     if (!is_read) {
-      resumer_.read_wait_result(site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
+      copy_read_result(resumer_.read_wait_result(site), destination);
     } else {
       resumer_.append_wait_result(view_elements(destination));
     }

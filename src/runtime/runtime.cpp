@@ -201,6 +201,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
     if (!frontend_->is_following()) scope.emplace(frontend_->diagnostics, site);
     backend.wait_for_future(state, site);
   });
+  state.check_usable();
   if (state.has_overflow()) refuse_call("wait", site, state.describe_overflow());
   return state.value;
 }

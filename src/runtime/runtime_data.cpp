@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "data/checksum.hpp"
+#include "stream/combination.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/internal_tasks.hpp"
 
@@ -56,7 +57,13 @@ void write_borrowed_elements(const TaskContext& context) {
 
 void hash_elements(const TaskContext& context) {
   const std::span<std::byte> bytes = get_first_view_bytes(context);
-  const std::uint64_t hash = hash_tile(bytes, context.point);
+  const ElementType type = context.access_types[0].element;
+  // C and Fortran pass the types that they lack as bytes, so every element below 4 bytes counts as an integer.
+  const bool is_integer = type.scalar == ScalarType::none
+                              ? type.size < 4
+                              : type.scalar != ScalarType::float32 && type.scalar != ScalarType::float64;
+  const bool is_single_word = bytes.size() == 8 && (type.scalar == ScalarType::int64 || type.scalar == ScalarType::uint64);
+  const std::uint64_t hash = hash_tile(bytes, context.point, is_integer && !is_single_word);
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }
 
@@ -241,7 +248,7 @@ void Runtime::read_dynamic(Handle field, Handle subset, std::span<std::byte> des
       return;
   }
   const DynamicFuture values = launch_dynamic(read_task, {.accesses = {&access, 1}}, site);
-  wait_dynamic(values, site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
+  copy_read_result(wait_dynamic(values, site), destination);
 }
 
 void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site) {

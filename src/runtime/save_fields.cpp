@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "checkpoint/format.hpp"
+#include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
 
 namespace reprise {
@@ -77,6 +78,21 @@ std::string encode_untyped_arguments(const detail::Frontend& frontend, const std
   return storage::encode(arguments);
 }
 
+/// The metadata of `store` with zarr::omitted_tiles_attribute, or none if no field has omitted tiles.
+zarr::MetadataFiles format_masked_metadata(const detail::Frontend& frontend, const std::vector<NamedField>& fields,
+                                           zarr::Store store, bool should_convert_fill_values) {
+  bool has_mask = false;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    zarr::Array& array = store.arrays[index];
+    const std::string mask = encode_cell_mask(frontend, fields[index].field, array);
+    if (mask.empty()) continue;
+    has_mask = true;
+    array.attributes[zarr::omitted_tiles_attribute] =
+        storage::decode<storage::CellMask>(mask).format_attribute(array.get_scalar_size() * array.component_count);
+  }
+  return has_mask ? zarr::format_metadata(store, should_convert_fill_values) : zarr::MetadataFiles();
+}
+
 }  // namespace
 
 void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& named_fields,
@@ -86,11 +102,13 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   zarr::Store store{{}, attributes};
   storage::SaveArguments arguments;
+  zarr::MetadataFiles masked_metadata;
   const auto describe_arrays = [&](bool is_legacy) {
     store.arrays.clear();
     for (const NamedField& field : fields)
       store.arrays.push_back(is_legacy ? describe_untyped_field(*frontend_, field) : describe_field(*frontend_, field));
     arguments.metadata = zarr::format_metadata(store, !is_legacy);
+    masked_metadata = format_masked_metadata(*frontend_, fields, store, !is_legacy);
   };
   const bool is_legacy_call = is_replaying_legacy_call();
   call_with_store_errors("save_fields", site, path, [&] {
@@ -123,13 +141,16 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
   const auto [accesses, lists] = create_chunk_accesses(*this, *frontend_, fields, store.arrays, ranges,
                                                        arguments.point_count, GridOrder::array, site);
   std::string encoded_arguments = storage::encode(arguments);
-  // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out.
+  // The digest must stay that of a run of 0.4.0, so the exact types travel in a closure, which it leaves out. So do
+  // the omitted tiles, which 0.7.0 did not record.
   std::shared_ptr<const std::string> closure;
+  for (const auto& [name, text] : masked_metadata) arguments.metadata[name] = text;
+  if (!masked_metadata.empty()) closure = std::make_shared<std::string>(storage::encode(arguments));
   const auto has_element_type = [](const zarr::Array& array) {
     return array.attributes.contains(zarr::element_type_attribute);
   };
   if (std::ranges::any_of(fields, &NamedField::is_big_endian) || std::ranges::any_of(store.arrays, has_element_type)) {
-    closure = std::make_shared<std::string>(encoded_arguments);
+    if (!closure) closure = std::make_shared<std::string>(encoded_arguments);
     try {
       encoded_arguments = encode_untyped_arguments(*frontend_, fields, store, arguments.point_count);
     } catch (const Error&) {  // No such run exists.

@@ -25,11 +25,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridVariant, staggered_axis_mask, omitted_til
 
 static void to_json(nlohmann::json& document, const SavedFieldEntry& field) {
   document = {{"slot", field.slot}, {"name", field.name}, {"type", field.type}, {"axes", field.axes}};
-  if (field.grid_variant != GridVariant{}) document["grid_variant"] = field.grid_variant;
+  if (field.variant_index != 0) document["variant_index"] = field.variant_index;
 }
 static void from_json(const nlohmann::json& document, SavedFieldEntry& field) {
   field = {document.at("slot"), document.at("name"), document.at("type").get<ElementType>(), document.at("axes"),
-           document.value("grid_variant", GridVariant{})};
+           document.value("variant_index", std::size_t{0})};
 }
 
 namespace {
@@ -126,7 +126,26 @@ std::vector<files::PathDeclaration> decode_declarations(const nlohmann::json& it
   return declarations;
 }
 
+void decode_fields(const nlohmann::json& document, CheckpointMetadata& metadata) {
+  for (const nlohmann::json& item : document.value("grid_variants", nlohmann::json::array()))
+    metadata.grid_variants.push_back({item.at(0), item.at(1).get_binary()});
+  for (const nlohmann::json& item : document.at("fields")) {
+    SavedFieldEntry& field = metadata.fields.emplace_back(item.get<SavedFieldEntry>());
+    // Up to Reprise 0.7, each field had its own.
+    if (item.contains("grid_variant")) field.variant_index = metadata.add_grid_variant(item.at("grid_variant"));
+    if (field.variant_index > metadata.grid_variants.size())
+      throw Error(fmt::format("the checkpoint's metadata has no grid variant {}", field.variant_index));
+  }
+}
+
 }  // namespace
+
+std::size_t CheckpointMetadata::add_grid_variant(const GridVariant& variant) {
+  if (variant == GridVariant{}) return 0;
+  const std::size_t index = std::ranges::find(grid_variants, variant) - grid_variants.begin();
+  if (index == grid_variants.size()) grid_variants.push_back(variant);
+  return index + 1;
+}
 
 std::string encode_metadata(CheckpointMetadata metadata) {
   MetadataWriter writer;
@@ -139,6 +158,10 @@ std::string encode_metadata(CheckpointMetadata metadata) {
                           {"launch_samples", metadata.launch_samples},
                           {"fields", metadata.fields},
                           {"digest_before_request", metadata.digest_before_request}};
+  for (GridVariant& variant : metadata.grid_variants) {
+    document["grid_variants"].push_back(
+        {variant.staggered_axis_mask, nlohmann::json::binary(std::move(variant.omitted_tiles))});
+  }
   document["measurements"] = encode_measurements(metadata.measurements);
   if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
   if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
@@ -205,7 +228,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   metadata.initial_loop_values = decode_value(document.at("initial_loop_values"), appendix);
   document.at("launch_samples").get_to(metadata.launch_samples);
   if (document.contains("input_records")) metadata.input_records = from_binary(document.at("input_records"));
-  document.at("fields").get_to(metadata.fields);
+  decode_fields(document, metadata);
   document.at("digest_before_request").get_to(metadata.digest_before_request);
   return metadata;
 }

@@ -63,7 +63,7 @@ struct SavedFieldEntry {
   std::string name;
   ElementType type;
   std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid.
-  GridVariant grid_variant{};
+  std::size_t variant_index = 0;  ///< See CheckpointMetadata::get_grid_variant.
 };
 
 /// Where the relative paths of the output files start. Both are empty if that is the agent's working directory.
@@ -95,6 +95,15 @@ struct CheckpointMetadata {
   std::uint64_t upgrade_position = 0;         ///< Stream::upgrade_position.
   std::uint64_t version_05_end_position = 0;  ///< Stream::version_05_end_position.
   bool accepts_netcdf_extension = false;      ///< Stream::accepts_netcdf_extension.
+  /// Each has a byte for every tile, so the fields of a grid share one.
+  std::vector<GridVariant> grid_variants{};
+
+  /// `index` counts `grid_variants` from 1, and is 0 for a plain grid.
+  [[nodiscard]] GridVariant get_grid_variant(std::size_t index) const {
+    return index == 0 ? GridVariant{} : grid_variants.at(index - 1);
+  }
+  /// Returns such an index, and adds `variant` if it is new.
+  std::size_t add_grid_variant(const GridVariant& variant);
 };
 
 std::string encode_metadata(CheckpointMetadata metadata);

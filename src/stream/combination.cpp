@@ -67,4 +67,10 @@ std::string combine_entries(std::optional<Reduction> reduction, ElementType type
   return values.empty() ? std::string() : fold_sequence(*reduction, type.scalar, size, values);
 }
 
+void copy_read_result(std::string_view value, std::span<std::byte> destination) {
+  if (value.size() != destination.size())
+    throw Error(fmt::format("internal error: a read of {} bytes has a result of {}", destination.size(), value.size()));
+  value.copy(reinterpret_cast<char*>(destination.data()), value.size());
+}
+
 }  // namespace reprise

@@ -25,4 +25,7 @@ inline auto create_fold(Reduction reduction, ScalarType scalar) {
   };
 }
 
+/// Copies the `value` of a read to the program. Throws Error if their sizes differ.
+void copy_read_result(std::string_view value, std::span<std::byte> destination);
+
 }  // namespace reprise

@@ -45,7 +45,7 @@ struct RuntimeOptions {
   Duration stall_report_interval = std::chrono::seconds(2);  ///< A node blocked this long reports its digest.
 
   bool is_checked = false;              ///< Tasks run between guard pages, many times slower. May differ.
-  bool is_finite_checked = false;       ///< See FiniteCheck. May differ.
+  bool is_finite_checked = false;       ///< See FiniteCheck.
   std::string non_finite_names{};       ///< The tasks and fields that it exempts, separated by commas.
   bool is_profiling = false;            ///< Records a timeline, at about 0.2 us for each operation.
   std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.

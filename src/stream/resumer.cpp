@@ -38,6 +38,18 @@ std::string format_variable(std::string_view bytes) {
   return fmt::format("the bytes {:02x}{}", fmt::join(prefix, ""), prefix.size() < bytes.size() ? "..." : "");
 }
 
+/// `entries` are results of Resumer::restore_fields. They are no error, since land may be NaN.
+void report_non_finite_cells(std::uint64_t task_count, std::string_view entries) {
+  std::optional<std::uint64_t> slot;
+  for (const auto [key, cell] : parse_entries(entries)) {
+    if (std::exchange(slot, key >> 32) == key >> 32) continue;
+    fmt::print(stderr,
+               "reprise: {} is NaN or infinite already in the checkpoint after {} tasks. Unless that is intended, "
+               "run --check-finite from an earlier checkpoint (--resume-from) or from the start to find the task\n",
+               cell, task_count);
+  }
+}
+
 [[noreturn]] void refuse_legacy_jump(std::string_view obstacle) {
   throw Error(fmt::format(
       "cannot resume: Reprise 0.4 has started this run, and its checkpoint needs a jump of the loop state, but has no "
@@ -114,7 +126,7 @@ CheckpointMetadata Resumer::create_metadata() const {
     metadata.fields.push_back({field.slot, field.name, field.type});
     if (field.ghost_layout && !field.ghost_layout->keeps_ghost_cells()) {
       std::ranges::copy(field.ghost_layout->get_axes(), std::back_inserter(metadata.fields.back().axes));
-      metadata.fields.back().grid_variant = field.ghost_layout->get_variant();
+      metadata.fields.back().variant_index = metadata.add_grid_variant(field.ghost_layout->get_variant());
     }
   }
   metadata.digest_before_request = digest_before_request_;
@@ -198,7 +210,7 @@ bool Resumer::is_target_reached() const {
 void Resumer::restore_checkpoint() {
   if (stream_.context.identity) stream_.context.identity->add_loaded_code();
   restore_futures();
-  restore_fields();
+  std::string non_finite_cells = restore_fields();
   if (is_recovery_) restore_measurements();
   stream_.released_futures.clear();
   if (is_final(target_kind_)) stream_.final_checkpoint_position = stream_.position;
@@ -208,6 +220,10 @@ void Resumer::restore_checkpoint() {
 
   stream_.context.checkpoints->finish_resume();
   files::start_execution();
+  if (stream_.finite_check) {
+    stream_.gather_entries(std::move(non_finite_cells),
+                           std::bind_front(report_non_finite_cells, stream_.report.task_position));
+  }
   stream_.report_progress();
   if (!stream_.is_reading_store || !stream_.context.outputs) return;
   // The call has flushed the outputs in an earlier epoch, and this epoch's node 0 may have to restore them.
@@ -234,7 +250,8 @@ void Resumer::restore_futures() {
   const bool is_after_last_call = is_final(target_kind_) || target_kind_ == CheckpointKind::before_request;
   for (FutureState& future : stream_.live_futures) {
     const auto values = find_values(entries, future);
-    const bool is_logged = is_after_last_call && values.empty() && has_logged_value(future);
+    // The backend that saved the checkpoint may have had no future for a wait, as for a large read.
+    const bool is_logged = values.empty() && (future.is_logged || (is_after_last_call && has_logged_value(future)));
     future.is_missing = values.size() != future.point_count && !is_logged;
     // A launch checks only the futures that are not replicated.
     if (future.is_missing) future.is_replicated = false;
@@ -265,7 +282,7 @@ void Resumer::for_each_local_tile(const std::function<void(TileKey, std::span<st
   }
 }
 
-void Resumer::restore_fields() {
+std::string Resumer::restore_fields() {
   std::vector<TileKey> keys;
   std::map<TileKey, std::span<std::byte>> destinations;
   for_each_local_tile([&](TileKey key, std::span<std::byte> memory) { destinations[keys.emplace_back(key)] = memory; });
@@ -282,11 +299,22 @@ void Resumer::restore_fields() {
     }
     return memory;
   });
+  std::string non_finite_cells;
+  std::optional<std::uint32_t> non_finite_slot;
   for (const auto& [key, memory] : destinations) {
     const FieldEntry& field = *fields_by_slot.at(key.field);
+    if (stream_.finite_check && !is_recovery_ && key.field != non_finite_slot) {
+      const std::string cell = stream_.finite_check->describe_non_finite_cell(
+          key.field, memory.first(field.get_tile_bytes(key.tile)), field.offsets[key.tile], field.type.size);
+      if (!cell.empty()) {
+        non_finite_slot = key.field;
+        append_entry(non_finite_cells, std::uint64_t{key.field} << 32 | key.tile, cell);
+      }
+    }
     if (memory.size() != field.get_tile_bytes(key.tile))
       field.ghost_layout->spread_tile(key.tile, memory, field.type.size);
   }
+  return non_finite_cells;
 }
 
 void Resumer::append_wait_result(std::string_view value) {

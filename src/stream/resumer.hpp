@@ -96,7 +96,8 @@ class Resumer {
   /// or an empty string if an earlier invocation has made the call.
   std::string log_measurement(const std::function<std::string()>& measure);
   void restore_futures();
-  void restore_fields();
+  /// With `--check-finite`, returns an entry for the first non-finite local cell of each field, keyed by slot and tile.
+  std::string restore_fields();
   void restore_measurements();
   void start_loop(const detail::LoopState& state);
   void adopt_target_mark();

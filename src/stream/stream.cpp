@@ -45,7 +45,7 @@ void Stream::replace_context() {
   for (FutureState& future : live_futures) {
     future.waiters.clear();
     future.destinations.clear();
-    future.is_expected = false;
+    future.is_expected = future.is_unverified = false;
     future.pending_point_count = 0;
   }
   NodeContext next_context = context.supervisor->stand_by(position);

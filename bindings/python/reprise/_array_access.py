@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _reprise
-from ._conversion import convert_scalars
+from ._conversion import clear_padding, convert_scalars
 from ._reprise import Field, Partition, Subset, SubsetList
 
 RUNTIME = _reprise.Runtime()  # Stands for the process's runtime, and does not start it.
@@ -80,11 +80,9 @@ def write_values(field: Field, key: Any, values: ArrayLike) -> None:
     box = np.empty(selection.get_box_shape(), field.dtype)
     if np.size(box[selection.key]) != box.size:
         box = read_box(field, selection)
-    # An assignment would leave the padding of a structure undefined, and so unequal between nodes.
-    raw_dtype = np.dtype((np.void, box.itemsize))
-    box.view(raw_dtype)[selection.key] = converted.view(raw_dtype)
+    box[selection.key] = converted
     subset = RUNTIME._create_field_box(field, selection.begin, selection.end)
-    RUNTIME._write(field[subset], box)
+    RUNTIME._write(field[subset], clear_padding(box))
     RUNTIME.destroy(subset)
 
 

@@ -1,5 +1,6 @@
 """Converts arrays to the dtype of a field or a result, and refuses what would change their meaning."""
 
+import functools
 import math
 import operator
 import re
@@ -14,16 +15,41 @@ from numpy.typing import NDArray
 SOURCE_KINDS = {"b": "biu", "i": "biu", "u": "biu", "f": "biuf", "c": "biufc", "M": "MiufOSU", "m": "miufOSU"}
 NUMBER_KINDS = "biufc"
 SCALAR_TYPES = (int, float, complex, str, bytes, np.generic)
+X87_MANTISSA_BITS, X87_FLOAT_BYTES = 63, 10
 
 
 def convert_values(values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """Returns a contiguous array of elements of type dtype. Only floating-point values may be rounded."""
     try:
-        array = np.ascontiguousarray(convert_scalars(values, dtype.base))
+        array = np.ascontiguousarray(clear_padding(convert_scalars(values, dtype.base)))
     except OverflowError as error:  # Newer versions of NumPy detect that of a date themselves.
         raise ValueError(f"a value cannot be represented as {dtype.base}: {error}") from error
     if dtype.shape and array.size != 0 and array.shape[-dtype.ndim:] != dtype.shape:
         raise ValueError(f"the values have the shape {array.shape}, but an element has the shape {dtype.shape}")
+    return array
+
+
+@functools.lru_cache(maxsize=256)
+def find_padding(dtype: np.dtype[Any]) -> NDArray[np.intp]:
+    """Returns the offsets of the bytes of an element that belong to no value."""
+    is_padding = np.full(dtype.itemsize, dtype.names is not None)
+    if dtype.fields is not None:
+        for member, offset, *_ in dtype.fields.values():
+            is_padding[offset + np.setdiff1d(np.arange(member.itemsize), find_padding(member))] = False
+    elif dtype.shape and dtype.itemsize != 0:
+        is_padding.reshape(-1, dtype.base.itemsize)[:, find_padding(dtype.base)] = True
+    elif dtype.char in "gG" and np.finfo(dtype).nmant == X87_MANTISSA_BITS:
+        floats = is_padding.reshape(-1, np.dtype(np.longdouble).itemsize)
+        (floats if dtype.isnative else floats[:, ::-1])[:, X87_FLOAT_BYTES:] = True
+    return np.flatnonzero(is_padding)
+
+
+def clear_padding(values: Any) -> Any:
+    """Returns an array or a scalar, or an array of it with zeros in its padding, which NumPy leaves undefined."""
+    if values.dtype.char not in "gGV" or values.dtype.hasobject or (offsets := find_padding(values.dtype)).size == 0:
+        return values
+    array = np.array(values, order="C")
+    array.reshape(-1).view(np.uint8).reshape(-1, array.itemsize)[:, offsets] = 0
     return array
 
 

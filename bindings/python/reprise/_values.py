@@ -16,6 +16,7 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
+from ._conversion import clear_padding
 from ._reprise import Field, Future
 
 PLAIN_TYPES = {type(None), bool, int, float, complex, str, bytes}
@@ -101,7 +102,7 @@ def encode_value(value: Any, futures: list[Future] | None = None, arrays: list[A
         name = "array" if value_type is np.ndarray else "scalar"
         if arrays is not None and name == "array":
             arrays.append(value)
-        return name, encode_dtype(value.dtype), value.shape, value.tobytes()
+        return name, encode_dtype(value.dtype), value.shape, clear_padding(value).tobytes()
     if futures is not None and value_type is Field:
         return "field", value._handle, encode_dtype(value.dtype)
     if futures is not None and value_type is Future:
