@@ -32,7 +32,9 @@ CacheInput get_input_bytes(const T& input) {
 }
 
 template <class T>
-concept CellView = requires(const T& view, void (*visit)(CacheInput)) { view.for_each_block(visit); };
+concept CellView = requires(const T& view, void (*visit)(CacheInput)) {
+  view.for_each_block(visit);
+};
 
 /// Whether `T` is a range whose elements hold the addresses of their values.
 template <class T>

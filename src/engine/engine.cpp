@@ -78,10 +78,11 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
   stream_.gather_entries = [this](std::string entries, std::function<void(std::string_view)> consume) {
     start_collective({.purpose = Collectives::Purpose::restoration,
                       .contribute = [entries = std::move(entries)] { return entries; },
-                      .finish = [consume = std::move(consume)](const std::string& total) {
-                        consume(total);
-                        return std::string();
-                      }});
+                      .finish =
+                          [consume = std::move(consume)](const std::string& total) {
+                            consume(total);
+                            return std::string();
+                          }});
   };
 }
 

@@ -41,7 +41,12 @@ std::string CellMask::format_attribute(std::size_t element_size) const {
     if ((is_omitted != 0) != (run_lengths.size() % 2 == 0)) run_lengths.push_back(0);
     ++run_lengths.back();
   }
-  return nlohmann::json{{"x_cuts", x_cuts}, {"y_cuts", y_cuts}, {"run_lengths", run_lengths}, {"element_size", element_size}, {"fill_bytes", std::vector<std::uint8_t>(fill_value.begin(), fill_value.end())}}.dump();
+  return nlohmann::json{{"x_cuts", x_cuts},
+                        {"y_cuts", y_cuts},
+                        {"run_lengths", run_lengths},
+                        {"element_size", element_size},
+                        {"fill_bytes", std::vector<std::uint8_t>(fill_value.begin(), fill_value.end())}}
+      .dump();
 }
 
 std::optional<CellMask> CellMask::parse_attribute(std::string_view text, std::size_t element_size) try {
@@ -51,7 +56,8 @@ std::optional<CellMask> CellMask::parse_attribute(std::string_view text, std::si
   if (fill_bytes.empty()) throw Error("fill_bytes is empty");
   CellMask mask{document.at("x_cuts"), document.at("y_cuts"), {}, {fill_bytes.begin(), fill_bytes.end()}};
   for (const std::vector<std::size_t>* cuts : {&mask.x_cuts, &mask.y_cuts}) {
-    if (cuts->size() < 2 || cuts->front() != 0 || std::ranges::adjacent_find(*cuts, std::greater_equal()) != cuts->end())
+    if (cuts->size() < 2 || cuts->front() != 0 ||
+        std::ranges::adjacent_find(*cuts, std::greater_equal()) != cuts->end())
       throw Error("the cuts do not ascend from 0");
   }
   const std::size_t tile_count = (mask.x_cuts.size() - 1) * (mask.y_cuts.size() - 1);

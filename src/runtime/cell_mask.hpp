@@ -24,7 +24,8 @@ struct CellMask {
 
   /// The value of zarr::omitted_tiles_attribute: JSON, with the lengths of the runs of kept and of omitted tiles.
   [[nodiscard]] std::string format_attribute(std::size_t element_size) const;
-  /// Returns nothing if the mask is one of other elements. Throws Error unless `text` is a result of format_attribute().
+  /// Returns nothing if the mask is one of other elements. Throws Error unless `text` is a result of
+  /// format_attribute().
   static std::optional<CellMask> parse_attribute(std::string_view text, std::size_t element_size);
 
   /// Returns a byte for each of `cells`: 1 if it is in an omitted tile and its entry of `values` has only fill values.

@@ -212,7 +212,8 @@ void copy_masked_values(const zarr::MetadataFiles& metadata, std::span<const Ele
   const auto find_mask = [&](const char* key) {
     return metadata.contains(key) ? std::optional(storage::decode<storage::CellMask>(metadata.at(key))) : std::nullopt;
   };
-  const auto select_elements = [&, mask = find_mask(cell_mask_key)](std::span<const std::byte> source, std::size_t size) {
+  const auto select_elements = [&, mask = find_mask(cell_mask_key)](std::span<const std::byte> source,
+                                                                    std::size_t size) {
     std::vector<std::byte> selected(elements.size() / element_size * size);
     mask ? mask->select_elements(cells, source, size, selected) : void(std::ranges::copy(source, selected.begin()));
     return selected;
@@ -220,7 +221,8 @@ void copy_masked_values(const zarr::MetadataFiles& metadata, std::span<const Ele
   const std::vector<std::byte> loaded = select_elements(values, element_size);
   const auto saved_mask = find_mask(saved_mask_key);
   if (!saved_mask) return void(std::ranges::copy(loaded, elements.begin()));
-  const std::vector<std::byte> is_filled = select_elements(saved_mask->find_filled_cells(cells, values, element_size), 1);
+  const std::vector<std::byte> is_filled =
+      select_elements(saved_mask->find_filled_cells(cells, values, element_size), 1);
   for (std::size_t index = 0; index < is_filled.size(); ++index) {
     if (is_filled[index] == std::byte{0})
       std::memcpy(&elements[index * element_size], &loaded[index * element_size], element_size);

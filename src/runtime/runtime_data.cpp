@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "data/checksum.hpp"
-#include "stream/combination.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/internal_tasks.hpp"
+#include "stream/combination.hpp"
 
 namespace reprise {
 namespace {
@@ -62,7 +62,8 @@ void hash_elements(const TaskContext& context) {
   const bool is_integer = type.scalar == ScalarType::none
                               ? type.size < 4
                               : type.scalar != ScalarType::float32 && type.scalar != ScalarType::float64;
-  const bool is_single_word = bytes.size() == 8 && (type.scalar == ScalarType::int64 || type.scalar == ScalarType::uint64);
+  const bool is_single_word =
+      bytes.size() == 8 && (type.scalar == ScalarType::int64 || type.scalar == ScalarType::uint64);
   const std::uint64_t hash = hash_tile(bytes, context.point, is_integer && !is_single_word);
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }

@@ -62,7 +62,7 @@ struct SavedFieldEntry {
   std::uint32_t slot = 0;
   std::string name;
   ElementType type;
-  std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid.
+  std::vector<GridAxis> axes{};   ///< Empty unless its partition is a grid.
   std::size_t variant_index = 0;  ///< See CheckpointMetadata::get_grid_variant.
 };
 

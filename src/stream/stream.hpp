@@ -68,7 +68,8 @@ struct Stream {
   bool is_reading_store = false;  ///< The program is in a call whose tasks need the earlier outputs to be published.
   /// Set while there is an engine. Runs operations and moves messages until the predicate is true.
   std::function<void(const std::function<bool()>&)> block_until;
-  /// Passes the `entries` of all nodes to `consume` on node 0, without blocking. All nodes must call it at one position.
+  /// Passes the `entries` of all nodes to `consume` on node 0, without blocking. All nodes must call it at one
+  /// position.
   using EntryGather = std::function<void(std::string entries, std::function<void(std::string_view)> consume)>;
   EntryGather gather_entries = [](const std::string& entries, const auto& consume) { consume(entries); };
   NodeReport report;
