@@ -32,7 +32,7 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
       pack_(std::move(pack)),
       final_path_(directory / format_file_name(pack_)),
       temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)),
-      file_(disk_.open_file(temporary_path_, pack_.id.is_output() ? OpenMode::replace_private : OpenMode::replace)),
+      file_(disk_.open_file(temporary_path_, OpenMode::replace_private)),
       writer_(*file_, format_pack_header(pack_)) {}
 
 PackUpload::~PackUpload() {
@@ -59,9 +59,8 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   return true;
 }
 
-void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source, std::uint32_t default_mode) {
+void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source) {
   open_pack_file(disk, source, pack);
-  if (!pack.id.is_output()) disk.set_mode(source, default_mode);
   disk.rename(source, directory / format_file_name(pack));
   disk.sync_directory(directory);
 }

@@ -41,7 +41,7 @@ class PackUpload {
 };
 
 /// Makes the complete, synced and private file `source` the durable copy of `pack` in `directory`.
-void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source, std::uint32_t default_mode);
+void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source);
 
 /// Opens `pack`, and checks its header and size.
 std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& pack);

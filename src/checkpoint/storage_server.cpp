@@ -178,7 +178,7 @@ class Server final : public StorageServer {
         return "";
       case Operation::adopt_pack:
         prepare_directory();
-        adopt_pack(disk_, options_.directory, request.pack, data, default_mode_);
+        adopt_pack(disk_, options_.directory, request.pack, data);
         record_verification(request.pack);
         return "";
       case Operation::verify_packs:
@@ -344,7 +344,6 @@ class Server final : public StorageServer {
   Clock& clock_;
   const StorageServerOptions options_;
   const std::string upload_token_;
-  const std::uint32_t default_mode_ = disk_.get_default_mode();
   std::atomic<bool> is_stopping_ = false;
   // Since the last call of get_cpu_time().
   std::atomic<std::uint64_t> served_output_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <climits>
@@ -40,6 +41,7 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, const RunO
   if (!record.logging_nodes.empty() && !is_direct_command(options.command)) logging_nodes_ = record.logging_nodes;
   has_earlier_unread_text_ = exists(unread_path_);
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
+  chmod(path.c_str(), cluster::private_log_mode);  // The hash of a short line reveals it.
   save_record(record);
 }
 
@@ -117,7 +119,7 @@ bool OutputPrinter::save_unread_text(std::string_view text) try {
   if (std::exchange(is_pipe_closed_, true))
     cluster::append_to_file(unread_path_, text);
   else
-    write_file_atomically(get_system_disk(), unread_path_, pipe_.take_unread_text().append(text));
+    write_file_atomically(get_system_disk(), unread_path_, pipe_.take_unread_text().append(text), OpenMode::replace_private);
   return true;
 } catch (const std::system_error& error) {
   error_ = error.what();

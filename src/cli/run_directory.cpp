@@ -247,8 +247,10 @@ void separate_hard_links(const Path& directory) {
   for (const char* name : {"printed-lines", "reprise.log", "stdout", "program.log", "etcd.log", "delivered-outputs",
                            storage::state_copy_names[0], storage::state_copy_names[1]}) {
     const Path path = directory / name;
-    if (std::error_code error; hard_link_count(path, error) > 1 && !error)
-      write_file_atomically(get_system_disk(), path, read_file(get_system_disk(), path));
+    if (std::error_code error; hard_link_count(path, error) <= 1 || error) continue;
+    const std::uint32_t mode = get_system_disk().get_status(path).mode;
+    write_file_atomically(get_system_disk(), path, read_file(get_system_disk(), path), OpenMode::replace_private);
+    get_system_disk().set_mode(path, mode);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -36,6 +37,12 @@ void create_parent_directories(const Path& path) {
   Path directory;
   std::error_code error;
   for (const Path& name : path.parent_path()) create_directory(directory /= name, error);
+}
+
+/// The originals may be in a private directory.
+void create_pin_directory(const Path& directory) {
+  create_parent_directories(directory);
+  if (mkdir(directory.c_str(), S_IRWXU) != 0) chmod(directory.c_str(), S_IRWXU);
 }
 
 /// Creates `target` atomically through `write`, unless it exists. The first process to finish wins.
@@ -106,6 +113,7 @@ Path get_loaded_path(const Path& directory, const Path& path) {
 }
 
 void pin_file(const Path& directory, const Path& path, const Path& source) {
+  create_pin_directory(directory);
   if (!is_private_copy(path)) copy_once(source, get_copy_path(directory, path));
 }
 
@@ -126,9 +134,7 @@ void check_first_code(const Path& directory, const ComponentHashes& components) 
   try {
     first_components = decode_components(read_file(get_system_disk(), path));
   } catch (const std::exception&) {
-    std::error_code error;
-    create_parent_directories(path);
-    permissions(directory, fs::perms::owner_all, error);  // The originals may be in a private directory.
+    create_pin_directory(directory);
     create_once(path, [&](const Path& temporary_path) {
       write_file(get_system_disk(), temporary_path, encode_components(components));
       sync_file(get_system_disk(), temporary_path);

@@ -134,7 +134,8 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     disk.remove(path);  // An earlier attempt may have left it read-only.
     const auto file = disk.open_file(path, OpenMode::replace);
     write_blob(*file, record.content, read_blocks);
-    if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
+    if (record.mode != 0 && (record.is_mode_explicit || record.mode != disk.get_default_mode()))
+      disk.set_mode(path, record.mode);
     if (record.is_mode_explicit) mark_explicit_mode(disk, path);
     file->sync();
     file->close();
@@ -212,6 +213,9 @@ void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) 
   Path backup_path = first_path;
   for (int number = 1; disk.exists(backup_path) && !is_prefix_of_file(disk, backup_path, path); ++number)
     backup_path = fmt::format("{}.~{}~", first_path.string(), number);
+  create_directories(disk, backup_directory.parent_path());
+  disk.create_private_directory(backup_directory);  // The names may come from a private directory.
+  create_directories(disk, backup_directory);
   create_directories(disk, backup_path.parent_path());
   copy_content(disk, path, backup_path, OpenMode::replace_private);
   disk.sync_directory(backup_path.parent_path());

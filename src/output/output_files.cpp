@@ -168,10 +168,10 @@ void mark_explicit_mode(Disk& disk, const Path& staging_path) {
 void rename_output(Disk& disk, const Path& source, const Path& target) {
   if (!disk.exists(target)) return disk.rename(source, target);
   const FileStatus status = disk.get_status(source);
-  const std::uint32_t replaced_mode = disk.get_status(target).mode;
-  if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode()) &&
+  if ((status.is_directory || status.mode == disk.get_status(target).mode ||
+       status.mode == disk.get_creation_mode(source.parent_path())) &&
       !disk.exists(get_mode_marker(source))) {
-    disk.set_mode(source, replaced_mode);
+    disk.copy_access_rights(target, source);
   }
   if (!status.is_directory) return disk.rename(source, target);
   if (!disk.exchange(source, target)) exchange_by_renames(disk, source, target);

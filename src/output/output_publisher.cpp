@@ -344,7 +344,10 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
 
 void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try {
   Disk& disk = context_.disk;
-  if (record.is_directory() || record.is_mode_explicit || record.mode != disk.get_default_mode()) return;
+  if (record.is_directory() || record.is_mode_explicit ||
+      (record.mode != disk.get_default_mode() && record.mode != disk.get_creation_mode(target.parent_path()))) {
+    return;
+  }
   const VersionPointer previous = catalog_.find_last_version(target);
   if (previous && previous->position > record.position) return;
   const auto pending =

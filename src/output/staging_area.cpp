@@ -106,7 +106,6 @@ void StagingArea::move_beside_target(StagedOutput& output) {
     try {
       if (!try_stage_beside_target(moved, output.size)) return false;
       copy_content(disk, output.staging_path, moved.staging_path, OpenMode::replace);
-      if (output.mode != disk.get_default_mode()) disk.set_mode(moved.staging_path, output.mode);
       return true;
     } catch (const std::system_error& error) {
       if (!storage::is_out_of_space(error)) throw;
@@ -128,6 +127,8 @@ void StagingArea::move_beside_target(StagedOutput& output) {
   for (; !try_rename() && !try_copy(); has_waited = true)
     wait_for_space(output, disk.resolve_path(output.final_path).parent_path());
   if (has_waited) context_.options.observer->report_storage_status("");
+  disk.inherit_access_rights(moved.staging_path);
+  if (output.is_mode_explicit || output.mode != disk.get_default_mode()) disk.set_mode(moved.staging_path, output.mode);
   disk.remove(output.staging_path.parent_path());
   const std::scoped_lock lock(*monitor_);
   output = std::move(moved);
@@ -198,10 +199,14 @@ void StagingArea::stage_output(std::uint64_t position) {
     const FileStatus status = context_.disk.get_status(output.staging_path);
     if (status.is_directory) throw std::system_error(std::make_error_code(std::errc::is_a_directory));
     const bool is_mode_explicit = files::take_staged_mode(output.staging_path);
+    // A default ACL of the run directory does not apply at the final path.
+    const bool has_default_mode = !is_mode_explicit && output.location == Location::node_directory &&
+                                  status.mode == context_.disk.get_creation_mode(output.staging_path.parent_path());
+    const std::uint32_t mode = has_default_mode ? context_.disk.get_default_mode() : status.mode;
     std::unique_lock lock(*monitor_);
     output.is_mode_explicit = is_mode_explicit;
     output.size = size;
-    output.mode = status.mode;
+    output.mode = mode;
     largest_file_bytes_ = std::max(largest_file_bytes_, size);
     if (sizes_by_pattern_.size() == max_pattern_count) sizes_by_pattern_.clear();
     std::uint64_t& pattern_bytes = sizes_by_pattern_[remove_digits(output.final_path)];

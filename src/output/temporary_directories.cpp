@@ -69,7 +69,7 @@ Path TemporaryDirectories::get_staging_path(const Path& target, std::uint64_t po
 void TemporaryDirectories::add_to_list(const Path& path) {
   if (listed_paths_.contains(path)) return;
   try {
-    disk_.create_directory(list_directory_);
+    disk_.create_private_directory(list_directory_);
     write_file(disk_, list_directory_ / format_hash(path),
                path.native() + '\0' + get_run_directory(disk_, list_directory_).native());
     listed_paths_.insert(path);

@@ -98,6 +98,12 @@ class Disk {
   virtual void set_mode(const Path& /*path*/, std::uint32_t /*mode*/) {}
   /// The mode that the umask gives a new file.
   virtual std::uint32_t get_default_mode() { return 0; }
+  /// The mode of a new file in `directory`, which may have a default ACL.
+  virtual std::uint32_t get_creation_mode(const Path& /*directory*/) { return 0; }
+  /// Gives `destination` the group, the ACLs and the mode of `source`.
+  virtual void copy_access_rights(const Path& /*source*/, const Path& /*destination*/) {}
+  /// Gives a file that was moved to `path` the group, the ACL and the mode of a new one there.
+  virtual void inherit_access_rights(const Path& /*path*/) {}
   /// The parent must exist. Does nothing if the directory exists.
   virtual void create_directory(const Path& path) = 0;
   /// As create_directory(), with mode 0700.

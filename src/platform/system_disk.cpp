@@ -16,6 +16,7 @@
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
 #include "platform/file_owner.hpp"
+#include "platform/access_rights.hpp"
 
 namespace reprise {
 namespace {
@@ -176,6 +177,15 @@ class SystemDisk final : public Disk {
     }
     status >> std::oct >> mask;
     return 0666 & ~mask;
+  }
+  std::uint32_t get_creation_mode(const Path& directory) override {
+    return compute_creation_mode(directory, DEFFILEMODE, DEFFILEMODE & ~get_default_mode());
+  }
+  void copy_access_rights(const Path& source, const Path& destination) override {
+    reprise::copy_access_rights(source, destination);
+  }
+  void inherit_access_rights(const Path& path) override {
+    reprise::inherit_access_rights(path.parent_path(), path, DEFFILEMODE, DEFFILEMODE & ~get_default_mode());
   }
 
   void create_directory(const Path& path) override { std::filesystem::create_directory(path); }

@@ -60,8 +60,8 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
 
 }  // namespace
 
-Descriptor open_descriptor(const std::string& path, int flags) {
-  return Descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0666), "cannot open", path));
+Descriptor open_descriptor(const std::string& path, int flags, mode_t mode) {
+  return Descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, mode), "cannot open", path));
 }
 
 std::optional<std::string> find_executable(const std::string& name) {

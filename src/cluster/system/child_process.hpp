@@ -14,7 +14,7 @@
 namespace reprise::cluster {
 
 /// Opens `path` with `flags` and O_CLOEXEC. Throws std::system_error.
-Descriptor open_descriptor(const std::string& path, int flags);
+Descriptor open_descriptor(const std::string& path, int flags, mode_t mode = 0666);
 
 /// Searches PATH unless `name` contains a slash.
 std::optional<std::string> find_executable(const std::string& name);

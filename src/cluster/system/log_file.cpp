@@ -10,8 +10,8 @@
 
 namespace reprise::cluster {
 
-void append_to_file(const std::filesystem::path& path, std::string_view text) {
-  Descriptor file = open_descriptor(path, O_WRONLY | O_CREAT | O_APPEND);
+void append_to_file(const std::filesystem::path& path, std::string_view text, mode_t mode) {
+  Descriptor file = open_descriptor(path, O_WRONLY | O_CREAT | O_APPEND, mode);
   check_system_call(write_all(file.get(), text) ? file.close() : -1, "cannot write", path.native());
 }
 
@@ -21,13 +21,13 @@ void report_log_error(const std::system_error& error) {
     write_all(STDERR_FILENO, fmt::format("reprise: {}; the log is incomplete\n", error.what()));
 }
 
-void append_log(const std::filesystem::path& path, std::string_view text) {
+void append_log(const std::filesystem::path& path, std::string_view text, mode_t mode) {
   constexpr std::uintmax_t max_log_bytes = std::uintmax_t{16} << 20;
   try {
     std::error_code error;
     const std::uintmax_t size = file_size(path, error);
     if (!error && size > max_log_bytes) rename(path, std::filesystem::path(path) += ".old");
-    append_to_file(path, text);
+    append_to_file(path, text, mode);
   } catch (const std::system_error& error) {
     report_log_error(error);
   }

@@ -4,6 +4,8 @@
 #include <xxhash.h>
 
 #include "files/server/system_files.hpp"
+#include "platform/access_rights.hpp"
+#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 
@@ -31,12 +33,50 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
     mode_t mode = first != nullptr ? first->mode : directory.mode;
     // A proxy belongs to this user, whose permissions must therefore be the owner's.
     if (error == EROFS || !is_owned(path)) mode = error == EROFS || error == EACCES ? 0555 : mode | S_IRWXU;
+    if (!restore_directory_rights(view_, path, proxy) && !has_link_above(path)) copy_access_rights(path, proxy);
     chmod(proxy.c_str(), mode);
     original_proxies_.insert(proxy);
+  } else if (directory.source == FileSource::program) {  // It is above an output.
+    const pid_t pid = view_.get_issuing_pid();
+    inherit_rights(path, proxy, ACCESSPERMS, read_creation_mask(pid != 0 ? pid : getpid()) & ~S_IRWXU);
   }
   if (const auto entry = times_.find(path); entry != times_.end()) time = entry->second;
   if (time) set_modification_time(proxy, *time);
   return proxy;
+}
+
+void DirectoryAttributes::inherit_rights(const std::string& path, const std::string& location, mode_t mode,
+                                         mode_t mask) {
+  const FileState parent = view_.resolve_path(get_parent_path(path) + '/', true, internal_access);
+  const bool has_proxy = parent.is_directory() && parent.source != FileSource::direct;
+  inherit_access_rights(has_proxy ? get_proxy(parent) : parent.path, location, mode, mask);
+  // The file system of the proxy may have no ACLs.
+  if (parent.source != FileSource::original || changed_proxies_.contains(get_proxy(parent))) return;
+  const mode_t excluded_bits = ACCESSPERMS & ~compute_creation_mode(parent.path, ACCESSPERMS, 0);
+  if (const mode_t own_mode = read_attributes(location).mode; (own_mode & excluded_bits) != 0)
+    chmod(location.c_str(), own_mode & ~excluded_bits);
+}
+
+void DirectoryAttributes::create_directory(const std::string& path, mode_t mode, mode_t mask) {
+  if (!view_.get_role().is_writer()) return inherit_rights(path, private_files_.get_proxy(path, S_IRWXU), mode, mask);
+  const std::string parent = get_parent_path(path);
+  real_files_.check_epoch();
+  real_files_.create_parent_directories(path);
+  const FileAttributes real = read_attributes(path);
+  const mode_t creation_mode = compute_creation_mode(parent, mode & ALLPERMS, mask);
+  real_files_.create_directory(path, creation_mode);
+  if (!real.is_directory()) return complete_creation_mode(path, creation_mode);
+  // A failed epoch or the task of a later launch has created it, or such files have kept a removed one in place.
+  if (overlay_.contains(path) || view_.get_path_notes().has_rights_change(path)) {
+    inherit_access_rights(parent, path, mode, mask);
+  } else if (const mode_t excess_bits = real.mode & (S_IRWXG | S_IRWXO) & ~creation_mode; excess_bits != 0) {
+    chmod(path.c_str(), real.mode & ~excess_bits);
+  }
+}
+
+void DirectoryAttributes::copy_real_rights(const FileState& directory, const std::string& destination) {
+  const bool is_real = !has_link_above(directory.path) && read_attributes(directory.path).is_directory();
+  copy_access_rights(is_real ? directory.path : get_proxy(directory), destination);
 }
 
 void DirectoryAttributes::keep_time(const std::string& directory) {
@@ -75,6 +115,9 @@ void DirectoryAttributes::forget_directory(const std::string& path) {
 }
 
 void DirectoryAttributes::make_writable() {
+  for (const auto& [path, versions] : journal_.get_versions()) {
+    if (!overlay_.contains(path)) restore_directory_rights(view_, path, path);
+  }
   for (const auto& [key, first] : journal_.get_first_attributes()) {
     if (key != get_key(first.path)) continue;
     final_modes_[first.path] = first.mode;
@@ -88,9 +131,8 @@ void DirectoryAttributes::make_writable() {
     const FileAttributes real = read_attributes(path);
     if (path == proxy || (real.is_directory() && !is_owned(path))) continue;
     keep_mode(path);
-    // A proxy does not inherit the setgid bit.
-    const mode_t inherited_bits = overlay_.contains(path) ? real.mode & S_ISGID : 0;
-    final_modes_[path] = read_attributes(proxy).mode | inherited_bits;
+    final_modes_[path] = read_attributes(proxy).mode;
+    if (!has_link_above(path)) copy_access_rights(proxy, path, read_attributes(proxy).mode | S_IRWXU);
   }
   for (const auto& [path, mode] : final_modes_) {
     if (!has_link_above(path) && read_attributes(path).is_directory()) chmod(path.c_str(), mode | S_IRWXU);
@@ -99,10 +141,11 @@ void DirectoryAttributes::make_writable() {
 
 void DirectoryAttributes::install_directory(const std::string& path) {
   const bool is_new = has_link_above(path) || !read_attributes(path).is_directory();
-  const std::string* proxy = private_files_.find_proxy(path);
-  const mode_t mode = proxy != nullptr ? read_attributes(*proxy).mode : ACCESSPERMS;
-  real_files_.create_directory(path, mode | S_IRWXU);
-  if (is_new && proxy != nullptr) final_modes_[path] = mode | (read_attributes(path).mode & ~S_IRWXU);
+  if (!is_new && !view_.get_path_notes().has_rights_change(path)) return real_files_.check_epoch();
+  const std::string& proxy = get_proxy(view_.resolve_path(path, false, internal_access));
+  real_files_.create_directory(path, S_IRWXU);
+  copy_access_rights(proxy, path, read_attributes(proxy).mode | S_IRWXU);
+  final_modes_[path] = read_attributes(proxy).mode;
 }
 
 void DirectoryAttributes::install_modes() {

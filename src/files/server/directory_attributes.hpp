@@ -13,6 +13,13 @@ class DirectoryAttributes {
 
   /// The proxy of `directory`, which is created with the mode and the time that it has in the view.
   const std::string& get_proxy(const FileState& directory);
+  /// Gives the private `location` the access rights of an entry that is created at `path` with `mode` and the umask
+  /// `mask`.
+  void inherit_rights(const std::string& path, const std::string& location, mode_t mode, mode_t mask);
+  /// Creates the real directory `path` or its proxy, with those rights.
+  void create_directory(const std::string& path, mode_t mode, mode_t mask);
+  /// For the writer. Gives the real directory `destination` the access rights of `directory`.
+  void copy_real_rights(const FileState& directory, const std::string& destination);
   /// Call this before an entry of `directory` changes, in the view or by a task.
   void keep_time(const std::string& directory);
   /// Call this before the program changes an attribute of `directory`.
@@ -22,9 +29,9 @@ class DirectoryAttributes {
 
   // The steps of an installation.
 
-  /// Lets this process write to the real directories whose modes the run has changed.
+  /// Undoes a failed writer's changes of the real directories' rights, and lets this process write to them.
   void make_writable();
-  /// Creates the program's directory `path` if it is missing.
+  /// Creates the program's directory `path` if it is missing, with the rights of its proxy.
   void install_directory(const std::string& path);
   /// Gives these directories the modes of the view.
   void install_modes();

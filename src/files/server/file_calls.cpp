@@ -8,11 +8,11 @@
 #include <cstddef>
 #include <random>
 
-#include "files/process_status.hpp"
 #include "files/server/directory_listing.hpp"
 #include "files/server/elf_files.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/read_tracking.hpp"
+#include "platform/access_rights.hpp"
 
 namespace reprise::files {
 namespace {
@@ -57,13 +57,6 @@ FileReply reply_directly(const FileState& source, const FileState& destination) 
   return {.outcome = Outcome::direct, .text = source.path + '\0' + destination.path, .value = source.path.size() + 1};
 }
 
-/// Creation applies the agent's mask, or a default ACL, unless the program has set a mask of its own.
-void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
-  static const mode_t own_mask = read_umask(getpid());
-  if (const mode_t mask = read_umask(pid); mask != own_mask) chmod(location.c_str(), mode & ~mask);
-} catch (const std::system_error&) {  // The process was killed.
-}
-
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
 void resolve_tree(FileView& view, ViewEditor& editor, const FileState& file, const Access& access) {
   editor.wait_for_linked_outputs(file, access);
@@ -93,8 +86,9 @@ bool create_output_directory(FileView& view, RealFiles& real_files, const std::s
   }
   real_files.check_epoch();
   note_output_directories(view, path);
-  if (mkdir(path.c_str(), ACCESSPERMS) != 0) return errno == EEXIST;
-  apply_umask(path, ACCESSPERMS, pid);
+  const mode_t mode = compute_creation_mode(get_parent_path(path), ACCESSPERMS, read_creation_mask(pid));
+  if (mkdir(path.c_str(), mode) != 0) return errno == EEXIST;
+  complete_creation_mode(path, mode);
   return true;
 }
 
@@ -200,6 +194,21 @@ Descriptor FileCalls::open_directory(const FileState& directory, int flags, cons
 std::string FileCalls::locate_directory(const FileState& directory) {
   if (role_.is_writer() && is_real_directory(directory.path)) return directory.path;
   return editor_.get_directory_attributes().get_proxy(directory);
+}
+
+void FileCalls::create_program_file(const FileState& file, mode_t mode, bool is_temporary, const Access& access,
+                                    const std::function<void(const std::string& location, mode_t mode)>& create) {
+  const mode_t mask = read_creation_mask(access.pid);
+  if (role_.is_writer()) create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
+  editor_.replace_file(file, access, is_temporary, [&](const std::string& location) {
+    if (!role_.is_writer()) {
+      create(location, S_IRUSR | S_IWUSR);
+      return editor_.get_directory_attributes().inherit_rights(file.path, location, mode, mask);
+    }
+    const mode_t creation_mode = compute_creation_mode(get_parent_path(location), mode & ALLPERMS, mask);
+    create(location, creation_mode);
+    complete_creation_mode(location, creation_mode);
+  });
 }
 
 /// The writer gets this error from the real call, and the other processes must get it too.
@@ -449,9 +458,8 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     if (is_truncated && !is_unread)
       editor_.get_task_reads().add_change(read_file_id(get_descriptor_path(descriptor)), access.caller.position);
   } else {
-    editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
-      descriptor = open_path(location, flags | O_CREAT | O_EXCL, mode);
-      apply_umask(get_descriptor_path(descriptor), mode, access.pid);
+    create_program_file(file, mode, (flags & O_EXCL) != 0, access, [&](const std::string& location, mode_t new_mode) {
+      descriptor = open_path(location, flags | O_CREAT | O_EXCL, new_mode);
     });
   }
   // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
@@ -471,8 +479,11 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
       require_unchanged(file, read_attributes(content));
       fchmod(descriptor.get(), S_IRUSR | S_IWUSR);
     }
-    if (role_.is_writer()) copy_access_rights(file.path, location);
-    set_attributes(get_descriptor_path(descriptor), attributes);
+    const std::string& source = role_.is_writer() || file.location.empty() ? file.path : file.location;
+    copy_extended_attributes(source, location);
+    fchmod(descriptor.get(), read_attributes(source).kind == FileKind::regular ? S_IRUSR | S_IWUSR : attributes.mode);
+    copy_access_rights(source, location, attributes.mode);
+    set_modification_time(location, attributes.modification_time);
   });
   return descriptor;
 }
@@ -517,6 +528,7 @@ bool FileCalls::take_staged_mode(const std::string& staging_path) {
 
 void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access) {
   if (is_task(access)) return add_staged_mode(fs::read_symlink(descriptor_path));
+  editor_.record_rights_change(fs::read_symlink(descriptor_path));
   if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)
     editor_.get_output_history().record_mode(find_open_file(*file, internal_access), mode & ALLPERMS,
                                              access.caller.position);
@@ -563,7 +575,7 @@ Descriptor FileCalls::copy_removed_file(const FileState& opened, FileId id, int 
                             view_.format_path(opened.path)));
   }
   const std::string location = editor_.get_private_files().allocate_location();
-  Descriptor copy = open_path(location, flags | O_CREAT | O_EXCL, opened.mode);
+  Descriptor copy = open_path(location, flags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   unlink(location.c_str());
   copy_open_file(open_path(descriptor_path, O_RDONLY), copy, view_.format_path(opened.path));
   return copy;
@@ -669,9 +681,11 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     return {.descriptor = open_directory(file, O_PATH, access),
             .status = {.visible_time = view_.get_visible_time(file)}};
   const bool is_program_file = file.source == FileSource::program && file.kind == FileKind::regular;
-  if (is_changing && is_program_file) pin_visible_time(view_, file.path, file.modification_time);
-  if (is_changing && is_program_file)
+  if (is_changing && is_program_file) {
+    pin_visible_time(view_, file.path, file.modification_time);
     editor_.get_task_reads().add_change(read_file_id(file.location), access.caller.position);
+    editor_.record_rights_change(file.path);
+  }
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
   if (is_changing && file.source != FileSource::program && !role_.is_writer())
@@ -814,8 +828,8 @@ FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t m
   if (file.exists()) throw_errno(EEXIST);
   if (is_task(access)) return prepare_direct_change(file);
   check_directory_is_writable(file);
-  editor_.create_directory(file, access, mode, flags == O_EXCL);
-  apply_umask(locate_directory(file), mode, access.pid);
+  if (role_.is_writer()) create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
+  editor_.create_directory(file, access, mode, read_creation_mask(access.pid), flags == O_EXCL);
   return {};
 }
 
@@ -828,9 +842,8 @@ FileReply FileCalls::make_special_file(const std::string& path, mode_t mode, con
   if (file.exists()) throw_errno(EEXIST);
   if (path.ends_with('/')) throw_errno(ENOENT);
   check_directory_is_writable(file);
-  editor_.replace_file(file, access, true, [&](const std::string& location) {
-    create_fifo(location, mode & ALLPERMS);
-    apply_umask(location, mode & ALLPERMS, access.pid);
+  create_program_file(file, mode, true, access, [&](const std::string& location, mode_t new_mode) {
+    create_fifo(location, new_mode);
     fifos_.add_fifo(location, file.path);
   });
   return {};

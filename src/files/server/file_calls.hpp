@@ -98,6 +98,9 @@ class FileCalls {
   void refuse_static_program(const std::string& path, const std::string& location, const Access& access) const;
   std::string locate_directory(const FileState& directory);
   Descriptor open_directory(const FileState& directory, int flags, const Access& access);
+  /// Puts a new file at the absent `file`, with the access rights that `mode` gives it there. `create` makes it.
+  void create_program_file(const FileState& file, mode_t mode, bool is_temporary, const Access& access,
+                           const std::function<void(const std::string& location, mode_t mode)>& create);
   void check_directory_is_writable(const FileState& file);
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);

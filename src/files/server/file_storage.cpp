@@ -9,6 +9,7 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/version_retention.hpp"
+#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {
@@ -162,8 +163,9 @@ void PrivateFiles::require_complete_copies(const std::string& path) {
 void RealFiles::create_parent_directories(const std::string& path) {
   // A failed epoch may have replaced one by a file or a symbolic link.
   const std::string parent = get_parent_path(path);
-  if (!parent.empty() && (has_link_above(parent) || !read_attributes(parent).is_directory()))
-    create_directory(parent, ACCESSPERMS);
+  if (parent.empty() || (!has_link_above(parent) && read_attributes(parent).is_directory())) return;
+  create_directory(parent, ACCESSPERMS);
+  if (!view_.get_overlay().contains(parent)) restore_directory_rights(view_, parent, parent, S_IRWXU);
 }
 
 std::string RealFiles::allocate_location(const std::string& path) {

@@ -97,13 +97,13 @@ class RealFiles {
   void remove_file(const std::string& path);
   void remove_tree(const std::string& path);
   void create_directory(const std::string& path, mode_t mode);
+  void create_parent_directories(const std::string& path);
   /// A directory stays if it holds the staged or published files of later launches.
   void remove_directory(const std::string& path);
 
  private:
   /// Returns the file's new location, which is the old one if it is on another file system than the journal.
   std::string move_into_fence(const std::string& location);
-  void create_parent_directories(const std::string& path);
 
   FileView& view_;
   VersionJournal& journal_ = view_.get_journal();

@@ -6,6 +6,7 @@ namespace reprise::files {
 namespace {
 
 constexpr const char* absence_note_kind = "absent";
+constexpr const char* rights_note_kind = "rights-change";
 constexpr const char* store_note_kind = "store";
 constexpr const char* task_read_note_kind = "read";
 constexpr const char* task_directory_note_kind = "task-directory";
@@ -53,6 +54,10 @@ bool PathNotes::may_hold_later_store(const std::string& path) {
   const std::uint64_t epoch = view_.get_role().epoch;
   return epoch > 1 && view_.get_skipped_position() == 0 && read_note(store_note_kind, path).value_or(epoch) < epoch;
 }
+
+void PathNotes::record_rights_change(const std::string& path) { write_note(rights_note_kind, path, 1); }
+
+bool PathNotes::has_rights_change(const std::string& path) { return read_note(rights_note_kind, path).has_value(); }
 
 void PathNotes::record_task_inputs(const std::string& directory) {
   write_note(task_read_note_kind, directory + "/.", 1);

@@ -27,6 +27,11 @@ class PathNotes {
   /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
   bool may_hold_later_store(const std::string& path);
 
+  /// For the writer. The real entry at `path` may no longer have the access rights that it had at a checkpoint.
+  /// Without this note, any difference is the user's, and an installation keeps it.
+  void record_rights_change(const std::string& path);
+  bool has_rights_change(const std::string& path);
+
   /// A task opens an original in `directory`.
   void record_task_inputs(const std::string& directory);
   bool has_task_inputs(const std::string& directory);

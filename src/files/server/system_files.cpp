@@ -5,13 +5,13 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/xattr.h>
 
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include "files/process_status.hpp"
+#include "platform/access_rights.hpp"
 
 namespace reprise::files {
 namespace {
@@ -132,19 +132,16 @@ void set_attributes(const std::string& path, const FileAttributes& attributes) {
   chmod(path.c_str(), attributes.mode);
 }
 
-void copy_access_rights(const std::string& source, const std::string& destination) {
-  struct stat status {};
-  const FileAttributes attributes = read_attributes(destination);
-  if (lstat(source.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || attributes.kind != FileKind::regular) return;
-  std::ignore = chown(destination.c_str(), geteuid() == 0 ? status.st_uid : geteuid(), status.st_gid);
-  std::string names(std::max<ssize_t>(0, listxattr(source.c_str(), nullptr, 0)), '\0');
-  listxattr(source.c_str(), names.data(), names.size());
-  for (const char* name = names.c_str(); *name != '\0'; name += std::strlen(name) + 1) {
-    std::string value(XATTR_SIZE_MAX, '\0');
-    if (const ssize_t size = getxattr(source.c_str(), name, value.data(), value.size()); size >= 0)
-      setxattr(destination.c_str(), name, value.data(), size, 0);
-  }
-  chmod(destination.c_str(), attributes.mode);
+mode_t read_creation_mask(pid_t pid) try { return read_umask(pid); } catch (const std::system_error&) {
+  return S_IRWXG | S_IRWXO;
+}
+
+void complete_creation_mode(const std::string& path, mode_t mode) {
+  static const mode_t own_mask = read_umask(getpid());
+  if ((mode & own_mask) == 0) return;
+  // A directory has inherited the set-group-ID bit.
+  if (const mode_t real_mode = read_attributes(path).mode; (mode & own_mask & ~real_mode) != 0)
+    chmod(path.c_str(), real_mode | (mode & own_mask));
 }
 
 void require_unchanged(const FileState& file, const FileAttributes& attributes) {
@@ -272,7 +269,10 @@ void copy_open_file(const Descriptor& source, const Descriptor& destination, con
         fmt::format("code outside tasks changes {}, which needs a copy of {} bytes, but {} has only {} free bytes",
                     path, attributes.size, directory, free_bytes));
   }
-  fs::copy_file(get_descriptor_path(source), location, fs::copy_options::overwrite_existing);
+  // The descriptor `destination` may be read-only or append, and its offset belongs to the program.
+  copy_range(source, 0, unknown_size, open_path(location, O_WRONLY | O_TRUNC), 0);
+  copy_extended_attributes(get_descriptor_path(source), location);
+  copy_access_rights(get_descriptor_path(source), location);
   set_modification_time(location, attributes.modification_time);
 }
 

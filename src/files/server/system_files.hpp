@@ -30,8 +30,10 @@ void create_placeholder(const std::string& path, const FileAttributes& attribute
 void create_fifo(const std::string& path, mode_t mode);
 /// Sets the mode and the time, as far as that is permitted.
 void set_attributes(const std::string& path, const FileAttributes& attributes);
-/// Copies the owner, group, ACL and extended attributes between regular files, as far as that is permitted.
-void copy_access_rights(const std::string& source, const std::string& destination);
+/// The umask of the process `pid`. If that has ended, the result excludes all other users.
+mode_t read_creation_mask(pid_t pid);
+/// `path` has just been created with `mode`. Adds the permissions that the umask of this process has removed.
+void complete_creation_mode(const std::string& path, mode_t mode);
 
 /// `attributes` are those of `file.location` now. Throws RetryRequest if the writer has changed the real file since it
 /// was resolved, and Error if someone has changed the journal's.
@@ -63,8 +65,8 @@ void sync_regular_file(const std::string& path);
 bool is_irreplaceable(const std::string& path);
 bool is_owned(const std::string& path);
 
-/// Copies a regular file or a symbolic link, with its mode and time. `destination` must not exist. Throws Error, which
-/// names `path`, if its disk lacks the space.
+/// Copies a regular file or a symbolic link, with its access rights, extended attributes and time. `destination` must
+/// not exist. Throws Error, which names `path`, if its disk lacks the space.
 void copy_file(const std::string& source, const std::string& destination, const std::string& path);
 void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path);
 /// As copy_file(), but makes a hard link where that is possible.

@@ -2,7 +2,7 @@
 //   entries          MessagePack arrays, each after its size and checksum. Only the writer appends to it, if it has one
 //   content/NAME     kept files
 //   inodes/NUMBER    see get_inode_path()
-//   notes/NAME       symbolic links to numbers
+//   notes/NAME       symbolic links to numbers, and the directories of keep_directory_rights()
 //   fence-EPOCH/     see RealFiles
 // Its home in the run directory also holds `location`, the paths of the working directory and of the home itself, in
 // `markers/` a symbolic link to each result of mark_directory(), in `former-directories/` the path of each earlier
@@ -284,6 +284,11 @@ std::uint64_t VersionJournal::get_token() {
 }
 
 std::int64_t VersionJournal::read_start_time() { return read_note(start_time_note_name).value_or(0); }
+
+std::string VersionJournal::get_note_path(const std::string& name) {
+  open_directory();
+  return directory_ / "notes" / name;
+}
 
 void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
   open_directory();

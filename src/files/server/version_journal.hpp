@@ -117,6 +117,7 @@ class VersionJournal {
   /// Whether a writer with another journal may have changed the real file `path`. See mark_directory().
   bool is_changed_by_other_writer(const std::string& path);
 
+  std::string get_note_path(const std::string& name);
   // Any process may write a note. The first value of a name stays.
   void write_note(const std::string& name, std::uint64_t value);
   std::optional<std::uint64_t> read_note(const std::string& name);

@@ -9,6 +9,8 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/version_retention.hpp"
+#include "platform/access_rights.hpp"
+#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {
@@ -110,6 +112,7 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   }
   if (!file.is_versioned()) return;
   const std::uint64_t position = access.caller.position;
+  if (file.is_directory()) keep_directory_rights(view_, file);
   keep_version(view_, file,
                {.end_position = position,
                 .expiry_position = is_moved ? max_position : position,
@@ -139,6 +142,7 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
   }
   if (role_.is_writer() && !is_declaration && change.kind != FileKind::absent)
     view_.get_histories().add_program_file(path);
+  if (!is_declaration && change.kind != FileKind::absent) record_rights_change(path);
   if (!is_declaration) view_.get_output_resolver().remove_missing_output(path);
   records_.get_log().add_change(path);
   output_history_.record_change(path, entry, change, end_position_ - 1);
@@ -153,6 +157,12 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
   // Python, for one, lists a directory again only if its time has changed.
   if (const std::string* proxy = private_files_.find_proxy(get_parent_path(path)))
     utimensat(AT_FDCWD, proxy->c_str(), nullptr, 0);
+}
+
+void ViewEditor::record_rights_change(const std::string& path) {
+  const OverlayEntry* change = overlay_.find_entry(path);
+  if (role_.is_writer() && change != nullptr && !change->is_temporary)
+    path_notes_.record_rights_change(path);
 }
 
 void ViewEditor::mark_removed(const FileState& file) {
@@ -236,13 +246,10 @@ void ViewEditor::prepare_modification(const FileState& file, const Access& acces
   ++counters_.write_access_count;
 }
 
-void ViewEditor::create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary) {
+void ViewEditor::create_directory(const FileState& file, const Access& access, mode_t mode, mode_t mask,
+                                  bool is_temporary) {
   retire_entry(file, access, Retirement::removed, is_temporary);
-  if (changes_real_entries()) {
-    real_files_.create_directory(file.path, mode);
-  } else if (!role_.is_writer()) {
-    private_files_.get_proxy(file.path, mode);
-  }
+  if (changes_real_entries() || !role_.is_writer()) directory_attributes_.create_directory(file.path, mode, mask);
   set_change(file.path, {.kind = FileKind::directory, .is_temporary = is_temporary});
 }
 
@@ -338,8 +345,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     if (!role_.is_writer()) directory_attributes_.get_proxy(source);
     const std::string* proxy = private_files_.find_proxy(source.path);
     const std::optional<std::int64_t> time = proxy != nullptr ? read_directory_time(*proxy) : std::nullopt;
-    const FileAttributes real = read_attributes(source.path);
-    if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
+    if (!destination.exists()) create_directory(destination, access, S_IRWXU, 0, false);
     for (const auto& [name, kind] : list_entries(view_, source, access)) {
       if (name == bytecode_cache_name) {  // It is no part of the view.
         if (changes_real_entries()) rename((source.path + '/' + name).c_str(), (destination.path + '/' + name).c_str());
@@ -349,7 +355,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
                 view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
     }
     if (time) set_modification_time(*proxy, *time);
-    if (changes_real_entries() && real.is_directory()) chmod(destination.path.c_str(), real.mode);
+    if (changes_real_entries()) directory_attributes_.copy_real_rights(source, destination.path);
     if (is_moving_directory_) unlink(journal_.get_marker_path(source.path + '/').c_str());
     private_files_.rename_proxy(source.path, destination.path);
     // The real rename replaces the destination, so no node may stage a later output there before it.
@@ -449,7 +455,15 @@ void ViewEditor::install_copy(const std::string& path, const OverlayEntry& chang
   link_or_copy_file(is_first_link ? change.location : installed->second, location, view_.format_path(path));
   const bool is_original = read_attributes(path) == view_.find_original(path);
   if (!is_original) back_up_file(view_, path, change.location);
-  if (!is_original || change.copied_key != 0) copy_access_rights(path, location);
+  // The user may have changed the rights of the real file, or this invocation may have another umask.
+  if ((!is_original || change.copied_key != 0) && !change.is_temporary && !path_notes_.has_rights_change(path)) {
+    constexpr mode_t shared_bits = S_IRWXG | S_IRWXO;
+    // An original has the mode from before the program's changes.
+    const mode_t mode = read_attributes(location).mode;
+    const mode_t real_mode = is_original ? mode : read_attributes(path).mode;
+    copy_extended_attributes(path, location);
+    copy_access_rights(path, location, (mode & ~shared_bits) | (real_mode & shared_bits));
+  }
   real_files_.move_copy(location, path);
 }
 

@@ -36,7 +36,10 @@ class ViewEditor {
   void announce_task_read(const FileState& file);
   /// Call this between opening the program's own `file` and changing its content.
   void prepare_modification(const FileState& file, const Access& access, int open_flags);
-  void create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary);
+  /// `mask` is the umask of the caller.
+  void create_directory(const FileState& file, const Access& access, mode_t mode, mode_t mask, bool is_temporary);
+  /// Precedes a change of the access rights at `path`, or its reuse for another file. See PathNotes.
+  void record_rights_change(const std::string& path);
   /// A directory must be empty.
   void remove_entry(const FileState& file, const Access& access);
   void move_entry(const FileState& source, const FileState& destination, const Access& access);
