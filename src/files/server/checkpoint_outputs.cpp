@@ -172,7 +172,7 @@ void CheckpointOutputs::add_missing_output(const std::string& path, std::uint64_
 }
 
 void CheckpointOutputs::add_empty_entry(CheckpointKey checkpoint, const std::string& path) {
-  journal_.write_note(usage_note_name, 1);
+  journal_.try_write_note(usage_note_name, 1);
   create_directories(get_entry(checkpoint, path));
 }
 
@@ -189,7 +189,7 @@ void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed
     duplicate_tree(get_directory({position + 1, checkpoint.epoch}), directory, false);
   if (!is_resumed) {
     begun_position_ = position;
-    journal_.write_note(get_epoch_note_name(checkpoint.epoch), 1);
+    journal_.try_write_note(get_epoch_note_name(checkpoint.epoch), 1);
     remove_all(directory, ignored);
     // The claim records which branch the checkpoint continues.
     if (role_.is_writer() && journal_.get_writer_epoch() != 0) real_files_.check_epoch();
@@ -251,7 +251,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
   });
   const bool is_absent = !read_attributes(path).exists();
   if (checkpoints.empty() || (!is_absent && have_equal_trees(path, replacement))) return;
-  journal_.write_note(usage_note_name, 1);
+  journal_.try_write_note(usage_note_name, 1);
   const bool has_space = !is_absent && has_space_to_keep(path);
   Path source = path;
   for (const CheckpointKey checkpoint : checkpoints) {
@@ -298,7 +298,7 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   });
   // A branch from an earlier checkpoint needs the list of created outputs.
   if (first_checkpoint_position_ <= position && !journal_.read_note(usage_note_name))
-    journal_.write_note(usage_note_name, 1);
+    journal_.try_write_note(usage_note_name, 1);
   view_.get_histories().add_publication(path, staging_path, publication);
   if (options_.are_outputs_local) return;
   publication_log_.add_output(
@@ -315,7 +315,7 @@ void CheckpointOutputs::keep_overtaken_output(const std::string& path, const std
     if (checkpoint.position <= position || checkpoint.position > end_position || is_ahead(checkpoint)) continue;
     const Path entry = get_entry(checkpoint, path);
     if (exists(entry / program_flag_name)) continue;
-    journal_.write_note(usage_note_name, 1);
+    journal_.try_write_note(usage_note_name, 1);
     remove_all(entry);
     create_directories(entry / overtaken_flag_name);
     const Path new_content = entry / overtaken_flag_name / content_name;

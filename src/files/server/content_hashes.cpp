@@ -95,7 +95,7 @@ void ContentHashes::start_hashing_once(const std::string& location, const Finger
   if (fingerprint.size <= max_small_file_bytes) return;
   const std::string note_name = fmt::format("started-{}-{}", epoch, get_note_name(fingerprint));
   if (journal_.read_note(note_name)) return;
-  journal_.write_note(note_name, 1);
+  journal_.try_write_note(note_name, 1);
   start_hashing(location, fingerprint);
 }
 
@@ -115,7 +115,7 @@ std::uint64_t ContentHashes::record_hash(const std::string& location, const Fing
     hash = hash_file_range(file.get(), offset, std::min(slice_bytes, fingerprint.size - offset), hash);
   }
   if (read_attributes(file).modification_time == fingerprint.modification_time)
-    journal_.write_note(get_note_name(fingerprint), hash);
+    journal_.try_write_note(get_note_name(fingerprint), hash);
   return hash;
 }
 
@@ -132,7 +132,7 @@ HashQueue::Hash ContentHashes::start_whole_hash(const FileState& file) {
     if (known_hash) return *known_hash;
     try {
       const std::uint64_t hash = hash_blocks(content, size, stop);
-      if (hash != 0) journal_.write_note(note_name, hash);
+      if (hash != 0) journal_.try_write_note(note_name, hash);
       return hash;
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot compare the input file {} between machines: {}", path, error.what()));

@@ -83,7 +83,7 @@ void DirectoryAttributes::keep_time(const std::string& directory) {
   const bool is_first_change = !times_.contains(directory) && !overlay_.contains(directory);
   if (const auto time =
           is_first_change && view_.get_role().is_executing ? read_directory_time(directory) : std::nullopt)
-    journal_.write_note(get_time_note_name(directory), *time);
+    journal_.try_write_note(get_time_note_name(directory), *time);
   times_[directory] = get_file_time();
 }
 

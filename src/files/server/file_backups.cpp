@@ -57,7 +57,7 @@ void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
   if (!view.get_journal().is_linked() || view.get_journal().read_note(other_writer_note_name)) return;
   // Several agents of this machine may get here.
   const std::string note_name = fmt::format("abandoned-{}", view.get_journal().get_writer_epoch());
-  view.get_journal().write_note(note_name, getpid());
+  view.get_journal().try_write_note(note_name, getpid());
   if (view.get_journal().read_note(note_name) != static_cast<std::uint64_t>(getpid())) return;
   for (const auto& [path, versions] : view.get_journal().get_versions()) {
     // The final writer may share any other directory.

@@ -71,7 +71,7 @@ void PathHistories::add_publication(const std::string& path, const std::string& 
   // There, a rank 0 with another journal may publish the same path.
   if (options.has_other_machines() && !is_within(path, options.working_directory)) history.hashed_positions.reset();
   // An extension of the run needs the history too.
-  if (history.creation_position && history.is_local_creation) view_.get_journal().write_note(usage_note_name, 1);
+  if (history.creation_position && history.is_local_creation) view_.get_journal().try_write_note(usage_note_name, 1);
   write_history(path, history);
   // An output inside a store changes the hash of that.
   for (std::string parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
@@ -145,7 +145,7 @@ bool PathHistories::is_in_local_directory(const std::string& path) {
 bool PathHistories::has_local_version(const FileState& file, std::uint64_t position) {
   std::vector<Publication> publications = read_history(file.first_path).publications;
   std::erase_if(publications, std::not_fn(&Publication::is_confirmed_local));
-  view_.get_journal().write_note(usage_note_name, 1);  // An extension of the run needs the history too.
+  view_.get_journal().try_write_note(usage_note_name, 1);  // An extension of the run needs the history too.
   const InputRecords& records = view_.get_records();
   // Version 0.4.0 kept no history, so only the file itself shows that it has published the output here.
   if (publications.empty()) return records.precedes_upgrade(file.version - 1);

@@ -265,8 +265,15 @@ void VersionJournal::open_directory() {
   for (const Path& path : list_paths(home_directory_ / former_directories_name)) {
     if (Path former; std::ifstream(path) >> former && former != working_directory_) former_directories_.insert(former);
   }
-  for (const char* name : {"content", "inodes", "notes"}) mkdir((directory_ / name).c_str(), 0700);
-  const Descriptor entries(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  create_directories();
+}
+
+bool VersionJournal::create_directories() {
+  for (const Path& path : {directory_.parent_path(), directory_, directory_ / "content", directory_ / "inodes",
+                           directory_ / "notes"}) {
+    if (access(path.c_str(), F_OK) != 0 && mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return false;
+  }
+  return Descriptor(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600)).get() >= 0;
 }
 
 bool VersionJournal::is_of_working_directory() const {
@@ -277,7 +284,7 @@ std::uint64_t VersionJournal::get_token() {
   if (token_ == 0) {
     std::random_device device;
     token_ = std::uniform_int_distribution<std::uint64_t>(1)(device);
-    write_note("token", token_);
+    try_write_note("token", token_);
     token_ = read_note("token").value_or(token_);
   }
   return token_;
@@ -290,10 +297,23 @@ std::string VersionJournal::get_note_path(const std::string& name) {
   return directory_ / "notes" / name;
 }
 
+void VersionJournal::create_note(const std::string& name, const std::string& text) {
+  const std::string path = get_note_path(name);
+  const auto try_create = [&] { return symlink(text.c_str(), path.c_str()) == 0 || errno == EEXIST; };
+  if (try_create()) return;
+  // The disk may have been full when the journal was opened.
+  if (errno == ENOENT && create_directories() && try_create()) return;
+  const std::system_error error(errno, std::generic_category());
+  // Some file systems test the quota first.
+  if (read_text_note(name).empty()) throw_write_error(error);
+}
+
 void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
-  open_directory();
-  std::error_code error;
-  fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
+  create_note(name, std::to_string(value));
+}
+
+void VersionJournal::try_write_note(const std::string& name, std::uint64_t value) {
+  std::ignore = symlink(std::to_string(value).c_str(), get_note_path(name).c_str());
 }
 
 void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_success_note_name(epoch), 1); }
@@ -301,15 +321,16 @@ void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_succes
 bool VersionJournal::has_succeeded(std::uint64_t epoch) { return read_note(get_success_note_name(epoch)).has_value(); }
 
 void VersionJournal::write_text_note(const std::string& name, const std::string& text) {
-  open_directory();
-  std::ignore = symlink(text.c_str(), (directory_ / "notes" / name).c_str());
+  if (!text.empty()) create_note(name, text);
   unsynced_paths_.insert(directory_ / "notes");
 }
 
 std::string VersionJournal::read_text_note(const std::string& name) {
-  open_directory();
-  std::error_code ignored;
-  return read_symlink(directory_ / "notes" / name, ignored);
+  std::error_code error;
+  std::string text = fs::read_symlink(get_note_path(name), error);
+  if (error == std::errc::io_error || error == std::errc::not_enough_memory)
+    throw std::system_error(error, "cannot read a note in " + directory_.string());
+  return text;
 }
 
 std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) {
@@ -518,7 +539,10 @@ std::string VersionJournal::get_marker_path(const std::string& path) const {
 void VersionJournal::mark_directory(const std::string& path) {
   if (is_within(path, working_directory_)) return;
   const std::string marker = get_marker_path(path);
-  if (symlink(std::to_string(get_token()).c_str(), marker.c_str()) != 0) return;
+  if (symlink(std::to_string(get_token()).c_str(), marker.c_str()) != 0) {
+    if (const int error = errno; is_space_error(error) && !read_attributes(marker).exists()) throw_errno(error);
+    return;
+  }
   std::error_code error;
   for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory))
     fs::create_symlink("1", get_link_path(home_directory_, directory) / "notes" / other_writer_note_name, error);
@@ -602,7 +626,7 @@ void VersionJournal::append_entry(const nlohmann::json& entry) try {
 }
 
 void VersionJournal::throw_write_error(const std::system_error& error) const {
-  throw Error(fmt::format("cannot keep the earlier versions of files in {}: {}", directory_.string(), error.what()));
+  throw_disk_error(error.code().value(), fmt::format("cannot keep the earlier versions of files in {}: {}", directory_.string(), error.what()));
 }
 
 void VersionJournal::set_writer_position(std::uint64_t position) {

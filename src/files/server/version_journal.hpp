@@ -117,9 +117,14 @@ class VersionJournal {
   /// Whether a writer with another journal may have changed the real file `path`. See mark_directory().
   bool is_changed_by_other_writer(const std::string& path);
 
-  std::string get_note_path(const std::string& name);
   // Any process may write a note. The first value of a name stays.
+
+  /// A missing note means that its event has not happened, so this throws Error or FullDiskError if the write fails.
   void write_note(const std::string& name, std::uint64_t value);
+  /// For a note whose absence costs only time or space, or causes a refusal.
+  void try_write_note(const std::string& name, std::uint64_t value);
+  /// For a note that is no symbolic link.
+  std::string get_note_path(const std::string& name);
   std::optional<std::uint64_t> read_note(const std::string& name);
   /// The run has succeeded in `epoch`, so the files that it has left are results.
   void record_success(std::uint64_t epoch);
@@ -164,6 +169,9 @@ class VersionJournal {
 
   [[nodiscard]] Path find_directory() const;
   void open_directory();
+  /// Returns false, and sets errno, if one of the journal's directories or its file of entries stays missing.
+  bool create_directories();
+  void create_note(const std::string& name, const std::string& text);
   void apply_entry(const nlohmann::json& entry);
   void insert_version(KeptVersion version);
   /// Exchanges the versions up to `max_version` for those of `branch`.
