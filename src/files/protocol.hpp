@@ -85,7 +85,9 @@ enum class Operation : std::uint8_t {
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them. For chmod(2), `value` is S_IFREG | mode.
-  locate,             ///< Returns a path for the kernel. `flags` is X_OK for a program, and R_OK for its interpreter.
+  /// Returns a path for the kernel. `flags` is X_OK for a program, R_OK for its interpreter, and W_OK for a watch,
+  /// which fails with EBUSY if a write would replace the file by a copy.
+  locate,
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".
   list_directory,         ///< Returns a file of dirent64 records. `flags` are the descriptor's; O_NOCTTY is an import.

@@ -146,11 +146,14 @@ class SystemDisk final : public Disk {
   Path resolve_path(const Path& path) override {
     Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(get_base_directory() / path));
     // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
-    for (int link_count = 0; is_symlink(target); ++link_count) {
+    for (int link_count = 0;; ++link_count) {
+      Path link = target;
+      while (!std::filesystem::exists(symlink_status(link))) link = link.parent_path();
+      if (!is_symlink(link)) return target;
       if (link_count == max_link_count) throw std::system_error(ELOOP, std::generic_category(), path.string());
-      target = weakly_canonical(target.parent_path() / read_symlink(target));
+      const Path link_target = link.parent_path() / read_symlink(link);
+      target = weakly_canonical(link == target ? link_target : link_target / target.lexically_relative(link));
     }
-    return target;
   }
   Path resolve_file(const Path& path) override {
     Path target = resolve_path(path);

@@ -13,8 +13,11 @@ auto call_flushing(Function function, FILE* stream, Arguments... arguments) {
   return write_stream(stream, 0, [&] { return function(stream, arguments...); });
 }
 
-/// exit() flushes the streams after the destructors.
-[[gnu::destructor]] void flush_at_exit() { flush_file_streams(); }
+/// exit() flushes the streams after the destructors. err() and error() write to stderr without a wrapper.
+[[gnu::destructor]] void flush_at_exit() {
+  flush_file_streams();
+  if (ferror(stderr) != 0) report_short_write(stderr->_fileno);
+}
 
 }  // namespace
 

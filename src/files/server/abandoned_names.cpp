@@ -1,5 +1,7 @@
 #include "files/server/abandoned_names.hpp"
 
+#include <fmt/format.h>
+
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 
@@ -13,11 +15,19 @@ struct Creations {
   bool has_new_result = false;  ///< A new name still exists, so any of the old ones may be a result too.
 };
 
-/// A path belongs to the group of its directory, and to that of the names which differ from it only in their digits.
-std::array<std::string, 2> list_patterns(const std::string& path) {
-  std::string name = get_file_name(path);
-  std::erase_if(name, [](unsigned char character) { return std::isdigit(character) != 0; });
-  return {get_parent_path(path), get_parent_path(path) + "//" + name};
+/// A path belongs to the group of its directory, and to those of the names which differ from it only in their decimal digits, only in their hexadecimal ones, or only in the letters and digits before their extension.
+std::vector<std::string> list_patterns(const std::string& path) {
+  std::vector<std::string> patterns{get_parent_path(path)};
+  const std::string name = get_file_name(path);
+  const std::size_t stem_size = std::min(name.rfind('.'), name.size());
+  const auto add_pattern = [&](std::string text, int (*is_variable)(int), const std::string& suffix) {
+    std::erase_if(text, [&](unsigned char character) { return is_variable(character) != 0; });
+    patterns.push_back(fmt::format("{}//{}/{}{}", patterns[0], patterns.size(), text, suffix));
+  };
+  add_pattern(name, isdigit, "");
+  add_pattern(name, isxdigit, "");
+  add_pattern(name.substr(0, stem_size), isalnum, fmt::format("{}/{}", name.substr(stem_size), name.size()));
+  return patterns;
 }
 
 }  // namespace

@@ -130,7 +130,13 @@ void CopiedFiles::add_link(const FileState& file) {
 std::uint64_t CopiedFiles::count_links(const FileState& file) const {
   if (!file.is_versioned() || file.kind != FileKind::regular) return 0;
   const bool is_linked = linked_keys_.contains(view_.get_content_key(file));
-  if (file.source == FileSource::original) return is_linked ? 0 : file.link_count;
+  if (file.source == FileSource::original) {
+    if (!is_linked) return file.link_count;
+    const auto has_file = [&](const auto& entry) {
+      return entry.second.source == FileSource::original && entry.second.first_path == file.first_path;
+    };
+    return file.link_count + std::ranges::count_if(overlay_.get_entries(), has_file) - (overlay_.contains(file.first_path) ? 1 : 0);
+  }
   if (is_linked) return editor_.get_output_history().count_paths(file);
   return linked_inodes_.contains({file.inode, file.modification_time}) ? 0 : 1;
 }

@@ -98,6 +98,25 @@ bool is_statically_linked(const std::string& path) {
   return !segments.empty() && std::ranges::count(segments, Elf64_Word{PT_INTERP}, &Elf64_Phdr::p_type) == 0;
 }
 
+bool is_go_program(const std::string& path) {
+  constexpr std::array<char, 4> owner{'G', 'o'};
+  constexpr Elf64_Word build_id_type = 4;
+  struct Note : Elf64_Nhdr {
+    std::array<char, 4> name;
+  };
+  std::ifstream file(path);
+  const auto align_size = [](std::uint64_t size) { return (size + 3) / 4 * 4; };
+  for (const Elf64_Phdr& segment : read_segments(file)) {
+    for (std::uint64_t offset = 0; segment.p_type == PT_NOTE && offset + sizeof(Note) <= segment.p_filesz;) {
+      const auto notes = read_records<Note>(file, segment.p_offset + offset, 1);
+      if (notes.empty() || notes[0].n_namesz == 0) break;
+      if (notes[0].n_type == build_id_type && notes[0].name == owner) return true;
+      offset += sizeof(Elf64_Nhdr) + align_size(notes[0].n_namesz) + align_size(notes[0].n_descsz);
+    }
+  }
+  return false;
+}
+
 std::map<std::string, FileState> list_origin_libraries(FileView& view, const FileState& file, const Access& access) {
   LibrarySearch search(view, access);
   search.add_run_path(file.path, file.location);

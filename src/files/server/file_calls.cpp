@@ -1,5 +1,6 @@
 #include "files/server/file_calls.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -245,6 +246,7 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   const bool has_later_change = view_.get_task_states().get_states().contains(file.path) && !file.exists() &&
                                 change != nullptr && change->kind != FileKind::absent;
   if (is_removal) {
+    task_appends_.forget_appends(file.path);
     overlay_.remove_entry(file.path);
     view_.get_usages().forget_path(file.path);
     return reply_directly(file);
@@ -253,6 +255,17 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   fs::create_directories(get_parent_path(file.path) + '/');
   if (!has_later_change) overlay_.set_entry(file.path, {FileSource::task});
   return reply_directly(file);
+}
+
+FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const Access& access) {
+  FileReply reply = prepare_direct_change(file);
+  if ((flags & O_TRUNC) != 0) {
+    task_appends_.forget_appends(file.path);
+  } else if (!is_direct(file) && ((flags & O_APPEND) != 0 || ((flags & O_EXCL) == 0 && !file.exists()))) {
+    // A repeat of the task that creates the file finds it, and may then append.
+    task_appends_.record_append(file.path, access.caller.position);
+  }
+  return reply;
 }
 
 std::string FileCalls::format_descriptor(const std::string& descriptor_path) const {
@@ -284,7 +297,7 @@ void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64
 void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& access) {
   const auto deferred =
       std::ranges::find_if(deferred_files_, [&](const auto& entry) { return entry.first.second == inode; });
-  if (deferred != deferred_files_.end()) make_writable(deferred->first, 0, access);
+  if (deferred != deferred_files_.end()) replace_deferred_descriptor(deferred->first, 0, std::nullopt, access);
 }
 
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
@@ -356,7 +369,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     case OpenRoute::task_write:
       break;
   }
-  return prepare_direct_change(file);
+  return prepare_task_write(file, flags, access);
 }
 
 FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& access) {
@@ -594,11 +607,10 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   if (separation == Separation::shared_lock && file.size > max_lock_file_bytes &&
       private_files.find_pinned_placeholder(key) == nullptr)
     return {.value = 1};
-  if (is_lock) {
-    private_files.get_placeholder(key, attributes_.get_attributes(file), true);
-  } else if (read_file_id(attributes_.prepare_change(file, access)) == id && role_.is_writer()) {
-    return {};
-  }
+  const std::string location = is_lock ? private_files.get_placeholder(key, attributes_.get_attributes(file), true)
+                                       : attributes_.prepare_change(file, access);
+  // The placeholder of a deferred descriptor gets its content at the first read, for which the writer keeps that.
+  if (read_file_id(location) == id && (role_.is_writer() || deferred_files_.contains(id))) return {};
   Descriptor descriptor = open_content(require_content(view_, file, access), flags);
   const FileId new_id = read_file_id(get_descriptor_path(descriptor));
   if (new_id == id) return {};
@@ -606,16 +618,62 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   return reply_with_reader(Outcome::done, std::move(descriptor), file, access);
 }
 
-FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
-  const auto deferred = deferred_files_.find(id);
+void FileCalls::keep_deferred_content(FileState file, const std::string& descriptor_path) {
+  const KeptVersion* kept = view_.find_kept_version(file);
+  if (kept != nullptr && kept->is_permanent) return;
+  const bool has_content = kept != nullptr && !kept->content_name.empty();
+  file.location = has_content ? view_.get_journal().get_content_path(*kept) : "";
+  std::string copy_location;
+  const absl::Cleanup cleanup = [&] { unlink(copy_location.c_str()); };
+  if (!has_content) {
+    // The descriptor is a placeholder's, or has been closed, and its inode number has been reused.
+    const Descriptor content(open(descriptor_path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (content.get() < 0 || is_within(fs::read_symlink(get_descriptor_path(content)).native(), options_.private_directory) ||
+        read_attributes(content).size != file.size ||
+        read_attributes(content).modification_time != attributes_.get_attributes(file).modification_time) {
+      return;
+    }
+    file.location = copy_location = editor_.get_private_files().allocate_location();
+    copy_open_file(content, open_path(copy_location, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR),
+                   view_.format_path(file.path));
+  }
+  keep_version(view_, file, {.is_permanent = true});
+}
+
+void FileCalls::keep_deferred_files() {
+  const pid_t pid = view_.get_issuing_pid();
+  if (!role_.is_writer() || deferred_files_.empty() || pid == 0) return;
+  for (const OpenFile& open_file : list_open_files(pid, pid)) {
+    const auto deferred = deferred_files_.find(open_file.id);
+    if (open_file.descriptor < 0 || open_file.is_writable || deferred == deferred_files_.end()) continue;
+    const FileState& file = deferred->second;
+    // An original is kept when it is replaced.
+    if (file.source == FileSource::output)
+      keep_deferred_content(file, fmt::format("/proc/{}/fd/{}", pid, open_file.descriptor));
+  }
+}
+
+FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, const Access& access) {
+  const auto deferred = deferred_files_.find(read_file_id(descriptor_path));
   if (deferred == deferred_files_.end()) return {};
   FileState file = find_open_file(deferred->second, access);
+  if (file.path.empty() && deferred->second.is_versioned()) {  // The program has removed or replaced it.
+    file = deferred->second;
+    if (role_.is_writer()) keep_deferred_content(file, descriptor_path);
+    view_.get_journal().read_new_entries({});
+    view_.resolve_version(file, false, access);
+  }
   file.linked_path = deferred->second.linked_path;
   if (file.is_versioned() && file.exists()) open_content(record_read(view_, file, access), O_PATH);
   return {};
 }
 
-FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
+FileReply FileCalls::make_writable(const std::string& descriptor_path, int flags, const Access& access) {
+  return replace_deferred_descriptor(read_file_id(descriptor_path), flags,
+                                     is_task(access) ? read_offset(descriptor_path) : std::nullopt, access);
+}
+
+FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset, const Access& access) {
   if ((flags & separation_mask) != 0)
     return separate_descriptor(id, flags & ~separation_mask, Separation{flags & separation_mask}, access);
   const auto deferred = deferred_files_.find(id);
@@ -625,9 +683,12 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   // SQLite opens a database for writing, although a task only queries it.
   if ((flags & read_lock_flag) != 0 && is_task(access) && file.source == FileSource::program && !role_.is_sequential)
     return {};
+  // Fortran appends by a seek to the end, and rewrites a file from its start.
+  if ((flags & (precaution_flag | read_lock_flag)) != 0) offset.reset();
+  const int intent_flags = offset == file.size ? O_APPEND : offset == 0 ? O_TRUNC : 0;
   flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
-  if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
+  if (is_task(access)) return {.descriptor = open_path(prepare_task_write(file, flags | intent_flags, access).text, flags)};
   return open_for_writing(file, flags, 0, access);
 }
 
@@ -713,7 +774,14 @@ FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_
 
 void FileCalls::refuse_static_program(const std::string& path, const std::string& location,
                                       const Access& access) const {
-  if (!is_task(access) && is_statically_linked(location)) {
+  if (is_task(access)) return;
+  if (is_go_program(location)) {
+    throw Error(
+        fmt::format("code outside tasks starts {}, a Go program, whose file operations every node and every recovery "
+                    "would repeat. Run it outside `reprise` or in a task, or name it in {} if a repeat is harmless",
+                    view_.format_path(path), direct_paths_variable));
+  }
+  if (is_statically_linked(location)) {
     throw Error(
         fmt::format("code outside tasks starts {}, which is statically linked, so every node and every recovery would "
                     "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
@@ -722,6 +790,8 @@ void FileCalls::refuse_static_program(const std::string& path, const std::string
 }
 
 FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int flags, const Access& access) {
+  const bool is_watch = flags == W_OK;
+  if (is_watch) flags = 0;
   if (is_system_command(path)) {
     std::error_code ignored;
     const std::string real_path = fs::weakly_canonical(path, ignored);
@@ -738,6 +808,8 @@ FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int 
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
   }
+  if (is_watch && !is_task(access) && file.is_versioned() && (file.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0)
+    throw_errno(EBUSY);
   if (flags == 0) file.linked_path.clear();  // ProgramIdentity compares a library.
   const bool is_generated = file.source != FileSource::original;
   if (is_task(access) && file.source == FileSource::program)
@@ -879,6 +951,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);
+    if (!is_direct(destination)) task_appends_.forget_appends(destination.path);
     if (staged_mode_paths_.contains(Path(source.path).lexically_normal())) add_staged_mode(destination.path);
     return reply_directly(source, destination);
   }

@@ -4,6 +4,7 @@
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
 #include "files/server/program_fifos.hpp"
+#include "files/server/task_appends.hpp"
 
 namespace reprise::files {
 
@@ -61,9 +62,11 @@ class FileCalls {
   /// See Operation::get_descriptor_status.
   [[nodiscard]] FileStatus get_descriptor_status(const std::string& descriptor_path);
 
-  // These do nothing unless `id` is that of a deferred descriptor.
-  FileReply record_deferred_read(FileId id, const Access& access);
-  FileReply make_writable(FileId id, int flags, const Access& access);
+  // These do nothing unless `descriptor_path` is that of a deferred descriptor.
+  FileReply record_deferred_read(const std::string& descriptor_path, const Access& access);
+  FileReply make_writable(const std::string& descriptor_path, int flags, const Access& access);
+  /// For a checkpoint. Keeps the outputs that the program has open as deferred descriptors, and may read after it.
+  void keep_deferred_files();
 
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
@@ -94,7 +97,7 @@ class FileCalls {
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   /// The inode number that a look-up of the entry `name` of `directory` shows. It records and awaits nothing.
   std::uint64_t find_entry_inode(const FileState& directory, const std::string& name, const Access& access);
-  /// Throws Error if code outside tasks is about to start the statically linked `location`, which has `path`.
+  /// Throws Error if code outside tasks is about to start `location`, which has `path` and bypasses the C library.
   void refuse_static_program(const std::string& path, const std::string& location, const Access& access) const;
   std::string locate_directory(const FileState& directory);
   Descriptor open_directory(const FileState& directory, int flags, const Access& access);
@@ -111,6 +114,8 @@ class FileCalls {
   /// The present state of the file that was `opened`, wherever the program has moved it. It has no path once the
   /// program has removed or replaced it.
   FileState find_open_file(const FileState& opened, const Access& access);
+  /// For the writer. Makes the version `file` permanent, with the content of the deferred `descriptor_path`.
+  void keep_deferred_content(FileState file, const std::string& descriptor_path);
   /// Returns a writable copy of the removed file that was `opened`, and that the process has open as `id`.
   Descriptor copy_removed_file(const FileState& opened, FileId id, int flags, const Access& access);
   /// Does nothing unless `id` is that of an original or an output that the program has opened.
@@ -127,6 +132,10 @@ class FileCalls {
   /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
   void refuse_task_change(const std::string& path, const std::string& message);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
+  /// The same for a task's `open` with `flags`.
+  FileReply prepare_task_write(const FileState& file, int flags, const Access& access);
+  /// Returns the reply for the descriptor `id`, which a task is about to write at `offset`.
+  FileReply replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset, const Access& access);
 
   FileView& view_;
   const ViewOptions& options_ = view_.get_options();
@@ -137,6 +146,7 @@ class FileCalls {
   AttributeChanges& attributes_;
   Counters& counters_;
   ProgramFifos fifos_{view_};
+  TaskAppends task_appends_{view_};
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, VisibleTime> read_times_;  ///< Of the files that were opened for reading.

@@ -16,6 +16,7 @@
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/writer_notes.hpp"
+#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {
@@ -337,8 +338,21 @@ void FileServer::record_program_call(const RequestHeader& request, const char* p
 }
 
 std::string FileServer::get_absolute_path(const Request& request, std::size_t index) {
-  const std::string& path = request.paths[index];
-  return path.starts_with('/') ? path : read_directory_path(request.pid, request.directories[index]) + '/' + path;
+  std::string_view path = request.paths[index];
+  if (path.starts_with('/')) return std::string(path);
+  std::string directory = read_directory_path(request.pid, request.directories[index]);
+  // A removed directory still has its parent.
+  while (is_within(path, "..") || path.starts_with("./")) {
+    if (is_within(path, "..")) {
+      const FileState state = view_.resolve_path(directory, false, internal_access);
+      if (state.is_directory() || state.source == FileSource::direct) break;
+      directory = get_parent_path(directory);
+    } else if (!path.starts_with("./.")) {
+      break;
+    }
+    path.remove_prefix(std::min(path.find_first_not_of('/', path.find('/')), path.size()));
+  }
+  return fmt::format("{}/{}", directory, path);
 }
 
 std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
@@ -353,7 +367,10 @@ std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
   if (constexpr std::string_view suffix = " (deleted)";
       directory.ends_with(suffix) && !read_attributes(directory).exists())
     directory.resize(directory.size() - suffix.size());
-  return editor_.get_private_files().translate_proxy(directory);
+  PrivateFiles& private_files = editor_.get_private_files();
+  const std::string* removed_path = private_files.find_removed_directory(directory);
+  if (removed_path == nullptr) return private_files.translate_proxy(directory);
+  return private_files.find_proxy(*removed_path) != nullptr ? *removed_path + " (deleted)" : *removed_path;
 }
 
 void FileServer::apply_next_role() {
@@ -694,6 +711,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       output_resolver_.get_requests().report_service(request.pid, request.flags != 0);
       return {};
     case Operation::report_checkpoint:
+      if (request.flags == 0) calls_.keep_deferred_files();
       if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
         outputs_.add_declared_outputs();
       checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : role_.epoch},
@@ -746,6 +764,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::get_point_path:
       return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:
+      restore_output_directories(view_, request.paths[0]);
       note_output_directories(view_, request.paths[0]);
       return {};
     case Operation::report_delivered_output:
@@ -765,9 +784,9 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   outputs_.add_declared_outputs();
   const int flags = request.flags;
   if (request.operation == Operation::record_read || request.operation == Operation::make_writable) {
-    const FileId id = read_file_id(get_peer_descriptor_path(request.pid, request.directories[0]));
-    return request.operation == Operation::record_read ? calls_.record_deferred_read(id, access)
-                                                       : calls_.make_writable(id, flags, access);
+    const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
+    return request.operation == Operation::record_read ? calls_.record_deferred_read(location, access)
+                                                       : calls_.make_writable(location, flags, access);
   }
   const std::string path = get_absolute_path(request, 0);
   if (const std::uint64_t position = find_ambiguous_position(request, path, access))

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t min_free_bytes = std::uint64_t{1} << 20;
 constexpr std::size_t max_placeholder_count = 8;
+constexpr std::size_t max_removed_proxy_count = 4096;
 
 [[noreturn]] void throw_creation_error(const std::string& location, int error) {
   throw_disk_error(error, fmt::format("cannot create {}: {}", location, std::strerror(error)));
@@ -84,7 +85,15 @@ void PrivateFiles::remove_proxy(const std::string& path) {
   if (auto entry = proxies_.extract(path); !entry.empty()) {
     rmdir(entry.mapped().c_str());
     paths_by_proxy_.erase(entry.mapped());
+    if (removed_proxies_.size() == max_removed_proxy_count) removed_proxies_.pop_front();
+    removed_proxies_.emplace_back(entry.mapped(), path);
   }
+}
+
+const std::string* PrivateFiles::find_removed_directory(const std::string& location) const {
+  if (!is_within(location, directory_) || paths_by_proxy_.contains(location)) return nullptr;
+  const auto entry = std::ranges::find(removed_proxies_, location, &std::pair<std::string, std::string>::first);
+  return entry != removed_proxies_.end() ? &entry->second : nullptr;
 }
 
 std::string PrivateFiles::translate_proxy(const std::string& location) const {

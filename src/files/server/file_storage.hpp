@@ -26,6 +26,8 @@ class PrivateFiles {
   [[nodiscard]] const std::string* find_proxy(const std::string& path) const;
   void rename_proxy(const std::string& old_path, const std::string& new_path);
   void remove_proxy(const std::string& path);
+  /// Returns the former path of a recently removed proxy, which may still be a working directory, or null.
+  [[nodiscard]] const std::string* find_removed_directory(const std::string& location) const;
   /// A process enters the real directory `path`, which the writer may rename earlier or later than this view.
   void add_entered_directory(const std::string& path);
   /// Returns null unless the directory `id` was entered.
@@ -69,6 +71,7 @@ class PrivateFiles {
   std::map<std::string, std::string> proxies_;
   std::map<std::string, std::string> paths_by_proxy_;
   std::map<std::string, FileId> entered_directories_;
+  std::deque<std::pair<std::string, std::string>> removed_proxies_;  ///< Each with its former path.
   std::map<FileId, std::string> entered_paths_;
   bool has_been_full_ = false;
 };

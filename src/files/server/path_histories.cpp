@@ -9,6 +9,7 @@
 
 #include "files/server/file_view.hpp"
 #include "files/server/system_files.hpp"
+#include "files/output_hash.hpp"
 
 namespace reprise::files {
 namespace {
@@ -125,9 +126,20 @@ bool PathHistories::has_program_file(const std::string& path) {
 
 bool PathHistories::is_of_other_branch(const std::string& path) {
   const ViewRole& role = view_.get_role();
-  const std::optional<Publication> publication = role.epoch > 1 ? find_created_file(path) : std::nullopt;
-  return publication && !view_.get_journal().get_epoch_tree().is_ancestor(
-                            {publication->position + 1, publication->epoch}, {role.start_position, role.start_epoch});
+  if (role.epoch <= 1) return false;
+  const auto is_foreign = [&](const Publication& publication) {
+    return !view_.get_journal().get_epoch_tree().is_ancestor({publication.position + 1, publication.epoch},
+                                                             {role.start_position, role.start_epoch});
+  };
+  if (const std::optional<Publication> publication = find_created_file(path)) return is_foreign(*publication);
+  // `touch`, or a copy without times, has changed only the time.
+  const PathHistory history = read_history(path);
+  const Publication* last = history.creation_position ? history.find_hashed_publication() : nullptr;
+  const std::optional<std::int64_t> time = read_identifying_time(history, path);
+  if (last == nullptr || !time || !is_foreign(*last)) return false;
+  const auto [hash, is_new] = touched_hashes_.try_emplace({path, *time});
+  if (is_new) hash->second = hash_output(path);
+  return hash->second == last->hash;
 }
 
 std::optional<std::uint64_t> PathHistories::find_local_creation(const std::string& path) {

@@ -190,7 +190,10 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
     // A directory without outputs belongs to the copy of a case if another one there has some.
     const DirectoryEvidence& evidence =
         directory.has_output || !is_within(path, working_directory) ? directory : whole_case;
-    if (directory.omitted_path && (directory.has_earlier_entry || evidence.has_output) && !directory.has_later_entry)
+    // A directory that predates an output, in the place where the run has published that, is no unrelated one.
+    const bool is_in_place = is_within(path, working_directory) && journal.is_of_working_directory();
+    if (directory.omitted_path && (directory.has_earlier_entry || evidence.has_output || is_in_place) &&
+        !directory.has_later_entry)
       return directory.omitted_path;
     if (!evidence.has_output || evidence.has_recorded_time) continue;
     for (const Record& version : directory.final_versions) {

@@ -401,6 +401,8 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   retire_entry(destination, access);
   usages_.add_program_read(source.first_path);  // Its content must outlast either path.
   if (role_.is_writer()) {
+    // The other nodes must find the earlier link count of an original in the journal.
+    if (source.source == FileSource::original) keep_version(view_, source, {.is_permanent = true});
     link_version(locate_real_inode(source, source.path), destination.path);
     keep_version(view_, source, {.is_permanent = true});
   }

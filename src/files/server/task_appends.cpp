@@ -1,0 +1,63 @@
+#include "files/server/task_appends.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cinttypes>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+
+std::string TaskAppends::get_directory(const std::string& path) {
+  return view_.get_journal().get_note_path(view_.get_note_name("appends", path));
+}
+
+// The size is read first: a process that finds the file empty removes the old entries before its task appends.
+void TaskAppends::refuse_repeated_append(const std::string& path) {
+  const ViewRole& role = view_.get_role();
+  const std::string directory = get_directory(path);
+  const bool is_empty = read_attributes(path).size == 0;
+  for (const auto& [name, kind] : read_directory(directory)) {
+    LastAppend append;
+    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64, &append.epoch, &append.position) != 2 ||
+        append.epoch >= role.epoch) {
+      continue;
+    }
+    if (!is_empty && append.position >= role.start_position) {
+      throw Error(fmt::format(
+          "a task appends to {}, which already has what tasks after the checkpoint have appended. Move the file aside "
+          "and pass --resume. To avoid this stop, append outside tasks, declare an output file, or name the file in {}",
+          view_.format_path(path), direct_paths_variable));
+    }
+    if (is_empty) unlink(fmt::format("{}/{}", directory, name).c_str());
+  }
+}
+
+void TaskAppends::record_append(const std::string& path, std::uint64_t position) {
+  const std::uint64_t epoch = view_.get_role().epoch;
+  const LastAppend last = last_appends_[path];
+  if (last.epoch != epoch) refuse_repeated_append(path);
+  VersionJournal& journal = view_.get_journal();
+  const std::string directory = get_directory(path);
+  const auto format_entry = [&](std::uint64_t entry_position) {
+    return fmt::format("{}/{}-{}-{}", directory, epoch, entry_position, getpid());
+  };
+  position = std::max(position, last.epoch == epoch ? last.position : 0);
+  // A rename needs no space. The entry is missing if a task of another node has emptied the file.
+  if (last.epoch != epoch || rename(format_entry(last.position).c_str(), format_entry(position).c_str()) != 0) {
+    journal.write_note(usage_note_name, 1);
+    if ((mkdir(directory.c_str(), S_IRWXU) != 0 && is_space_error(errno)) ||
+        (symlink("1", format_entry(position).c_str()) != 0 && is_space_error(errno)))
+      throw_errno(errno);
+  }
+  last_appends_[path] = {epoch, position};
+}
+
+void TaskAppends::forget_appends(const std::string& path) {
+  last_appends_.erase(path);
+  std::error_code ignored;
+  if (view_.get_journal().is_created()) std::filesystem::remove_all(get_directory(path), ignored);
+}
+
+}  // namespace reprise::files
