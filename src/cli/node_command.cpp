@@ -19,6 +19,7 @@
 #include "cli/usage_error.hpp"
 #include "cluster/state_file.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "cli/mpirun_status.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -146,9 +147,12 @@ void run_node(RunOptions options, const NodeOptions& node_options) {
       config, [&](const cluster::Event& event) { recorder.record(event); },
       [&](const cluster::Outcome& outcome) {
         recorder.record(outcome);
-        return recorder.finish();
+        const int exit_status = recorder.finish();
+        if (outcome.exit_status != 0 && !outcome.run_id.empty() && !outcome.is_unconfirmed) report_failure_to_mpirun();
+        return exit_status;
       },
-      discard_earlier_run, [&] { return recorder.get_printer().get_first_unprinted_index(); });
+      discard_earlier_run, [&] { return recorder.get_printer().get_first_unprinted_index(); },
+ [&] { return recorder.get_printer().get_written_line_count(); });
 }
 
 }  // namespace reprise::cli

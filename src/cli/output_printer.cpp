@@ -96,7 +96,7 @@ bool OutputPrinter::sync_output() {
   return error_.empty();
 }
 
-bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) {
+bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text, const std::function<void()>& report_progress) {
   pipe_.prepare_write(descriptor);
   while (!text.empty()) {
     std::array<pollfd, 2> sources{pollfd{descriptor, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
@@ -109,6 +109,7 @@ bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text) 
     if (sources[0].revents == 0 || !write_all(descriptor, part)) return false;
     pipe_.record_write(descriptor, part);
     text.remove_prefix(part.size());
+    if (report_progress && !text.empty()) report_progress();
   }
   return true;
 }
@@ -154,14 +155,19 @@ bool OutputPrinter::copy_and_print_lines(const cluster::OutputLines& output) {
   // The copy comes first: if its disk hung after the print, the next coordinator would print the lines again.
   const bool is_copied = !text.empty() && try_append_to_copy(text) && sync_output();
   std::string_view unwritten_text = text;
-  const bool is_written = write_interruptibly(STDOUT_FILENO, unwritten_text);
+  std::size_t line_count = 0;  // Of the lines that are completely written.
+  std::size_t line_bytes = 0;
+  const bool is_written = write_interruptibly(STDOUT_FILENO, unwritten_text, [&] {
+    while (line_bytes + output.lines[line_count].size() <= text.size() - unwritten_text.size())
+      line_bytes += output.lines[line_count++].size();
+    written_line_count_ = output.first_index + line_count;
+  });
   const int error_number = errno;
+  written_line_count_ = 0;
   has_unsynced_file_ |= is_written && !text.empty() && !output_path_.empty();
   // Ctrl-C also ends the reader of a pipe, so a failed write belongs to the interrupt too.
   if (pollfd source{interrupt_signal_.get(), POLLIN, 0}; !is_written && poll(&source, 1, 0) > 0) {
-    std::size_t line_count = output.lines.size();
-    std::size_t unprinted_bytes = 0;
-    while (unprinted_bytes < unwritten_text.size()) unprinted_bytes += output.lines[--line_count].size();
+    const std::size_t unprinted_bytes = text.size() - line_bytes;
     first_unprinted_index_ = output.first_index + line_count;
     std::error_code error;  // The resume appends these lines to the copy again.
     if (const auto size = file_size(copy_path_, error); is_copied && !error && size >= unprinted_bytes)

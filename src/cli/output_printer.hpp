@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <unistd.h>
 
 #include "cli/output_pipe.hpp"
@@ -41,11 +43,15 @@ class OutputPrinter {
   [[nodiscard]] bool is_pipe_closed() const { return is_pipe_closed_; }
   /// Without a launcher, the index of the first line that print_lines() has left unprinted because of SIGINT.
   [[nodiscard]] std::optional<std::uint64_t> get_first_unprinted_index() const { return first_unprinted_index_; }
+  /// See cluster::Host::get_written_line_count(). Thread-safe.
+  [[nodiscard]] std::uint64_t get_written_line_count() const { return written_line_count_; }
 
  private:
   /// Removes the written bytes from `text`. Returns false after an error, with its cause in errno, which is EINTR for
   /// SIGINT.
-  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view& text);
+  /// It calls `report_progress` after each write that leaves a part of `text`.
+  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view& text,
+                                         const std::function<void()>& report_progress = {});
   bool write_text(const std::string& text);
   /// Adds `text` to "unread-output". The first call prepends what the reader has not passed on.
   bool save_unread_text(std::string_view text);
@@ -72,6 +78,7 @@ class OutputPrinter {
   std::string output_path_ = read_standard_output_path();
   std::vector<NodeId> logging_nodes_;
   std::optional<std::uint64_t> first_unprinted_index_;
+  std::atomic<std::uint64_t> written_line_count_ = 0;
   bool has_earlier_unread_text_ = false;
   bool is_pipe_closed_ = false;
   bool has_unsynced_file_ = false;

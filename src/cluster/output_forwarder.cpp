@@ -54,6 +54,9 @@ void OutputForwarder::emit_lines(OutputLines output) {
 
 void OutputForwarder::announce_line_count() {
   node_.confirm_printed_lines();
+  // A reader that is behind may keep a batch pending for long.
+  if (const std::uint64_t count = node_.host.get_written_line_count(); count <= node_.printed_lines.get_line_count())
+    node_.state.printed_line_count = std::max(node_.state.printed_line_count, count);
   if (node_.config.has_launcher || node_.state.printed_line_count <= member_.get_printed_line_count()) return;
   announcement_time_ = node_.get_time();
   member_.announce_printed_lines(node_.state.printed_line_count);

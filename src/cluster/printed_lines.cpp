@@ -10,6 +10,8 @@ namespace reprise::cluster {
 namespace {
 
 constexpr std::size_t max_hash_count = 1024;
+/// Fewer lines may equal other ones by chance, if they have nothing but a timing.
+constexpr std::uint64_t min_shifted_line_count = 4;
 
 std::uint64_t hash_line(std::string_view line) { return XXH3_64bits(line.data(), line.size()); }
 
@@ -57,13 +59,17 @@ bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
 }
 
 void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
-  if (std::exchange(end_index_, index + 1) != index || index >= next_index_) unverified_lines_.clear();
+  if (std::exchange(end_index_, index + 1) != index || index >= next_index_) {
+    unverified_lines_.clear();
+    shifted_line_count_ = 0;
+  }
   if (index < next_index_) {
     const bool has_hash = index >= last_lines_.first_index;
     const bool is_changed = has_hash && last_lines_.hashes[index - last_lines_.first_index] != hash_line(line);
     if (is_changed && !first_changed_index_) first_changed_index_ = index;
     if (is_changed || !has_hash) unverified_lines_.emplace_back(line);
     if (unverified_lines_.size() > max_hash_count) unverified_lines_.pop_front();
+    if (has_hash) track_shift(index, hash_line(line));
     return;
   }
   has_new_lines_ |= !is_repeat(index, line);
@@ -78,6 +84,22 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (last_lines_.hashes.size() <= max_hash_count) return;
   last_lines_.hashes.pop_front();
   ++last_lines_.first_index;
+}
+
+void PrintedLines::track_shift(std::uint64_t index, std::uint64_t hash) {
+  const std::deque<std::uint64_t>& hashes = last_lines_.hashes;
+  // A text that recurs, such as a separator, does not identify a line.
+  const auto match = std::ranges::find(hashes, hash);
+  if (match != hashes.end() && std::find(std::next(match), hashes.end(), hash) == hashes.end()) {
+    const std::uint64_t printed_index = last_lines_.first_index + (match - hashes.begin());
+    const bool is_in_order = shifted_line_count_ == 0 || printed_index > matched_index_;
+    shifted_line_count_ = printed_index <= index ? 0 : is_in_order ? shifted_line_count_ + 1 : 1;
+    matched_index_ = printed_index;
+    shift_ = printed_index - index;
+  }
+  if (shifted_line_count_ < min_shifted_line_count || index + 1 + shift_ < line_count_) return;
+  next_index_ = index + 1;
+  unverified_lines_.clear();
 }
 
 std::vector<std::string> PrintedLines::take_lines_of_shorter_run() {

@@ -31,7 +31,8 @@ std::uint64_t hash_command(const std::vector<std::string>& command, bool is_chan
 /// Decides which numbered lines of standard output are repeats.
 ///
 /// A line is a repeat if its index has been printed. The exception are the last lines of an earlier command that has
-/// failed or had other arguments: a line of the resumed run repeats one of those only if the text is equal too.
+/// failed or had other arguments: a line of the resumed run repeats one of those only if the text is equal too. The same holds
+/// once the texts show that a restart has printed fewer lines up to the last printed one.
 class PrintedLines {
  public:
   PrintedLines() = default;
@@ -55,6 +56,9 @@ class PrintedLines {
   [[nodiscard]] LineHashes get_last_lines(bool has_failed) const;
 
  private:
+  /// Ends the repeats after the line `index` if the texts show that the next one follows the last printed line.
+  void track_shift(std::uint64_t index, std::uint64_t hash);
+
   std::uint64_t line_count_ = 0;
   std::uint64_t next_index_ = 0;              ///< Lower indices are repeats whatever their text.
   LineHashes last_lines_;                     ///< They end at `line_count_`.
@@ -62,6 +66,9 @@ class PrintedLines {
   std::uint64_t end_index_ = 0;               ///< Follows that of the last add_line().
   std::uint64_t command_hash_ = 0;
   std::optional<std::uint64_t> first_changed_index_;  ///< Of a repeat with another text.
+  std::uint64_t shifted_line_count_ = 0;  ///< Of the last identified repeats that were printed at higher indices.
+  std::uint64_t matched_index_ = 0;       ///< At which the last of those was printed.
+  std::uint64_t shift_ = 0;               ///< Between that index and its present one.
   bool is_notice_taken_ = false;
   bool has_new_lines_ = false;
 };

@@ -102,6 +102,30 @@ TEST(PrintedLines, RepeatWhateverTheirText) {
   EXPECT_FALSE(lines.is_repeat(1, "took 9.5 s\n"));
 }
 
+/// Returns those of `lines` that `printed` does not take for repeats.
+std::vector<std::string> select_new_lines(PrintedLines& printed, const std::vector<std::string>& lines) {
+  std::vector<std::string> new_lines;
+  for (std::uint64_t index = 0; index < lines.size(); ++index) {
+    if (!printed.is_repeat(index, lines[index])) new_lines.push_back(lines[index]);
+    printed.add_line(index, lines[index]);
+  }
+  return new_lines;
+}
+
+TEST(PrintedLines, AreNotLostIfARestartOmitsEarlierMessages) {
+  PrintedLines printed;
+  select_new_lines(printed, {"1", "slow", "2", "slow", "3", "4", "5", "6"});
+  EXPECT_EQ(select_new_lines(printed, {"1", "2", "3", "4", "5", "6", "7", "8", "9"}),
+            (std::vector<std::string>{"7", "8", "9"}));
+}
+
+TEST(PrintedLines, WithTimingsThatEqualLaterOnesStayRepeats) {
+  PrintedLines printed;
+  select_new_lines(printed, {"1", "3 s", "2", "4 s", "3", "5 s", "4", "6 s", "5", "7 s", "6", "8 s"});
+  EXPECT_EQ(select_new_lines(printed, {"1", "4 s", "2", "5 s", "3", "6 s", "4", "7 s", "5", "8 s", "6", "9 s", "7"}),
+            std::vector<std::string>{"7"});
+}
+
 TEST(PrintedLines, ReportTheFirstRepeatWithAnotherText) {
   PrintedLines lines;
   for (int round = 0; round < 2; ++round) lines.add_line(0, "step 0\n");

@@ -83,11 +83,11 @@ bool is_superseded(const Event& queued_event, const Event& event) {
 class SystemHost final : public Host {
  public:
   SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event,
-             RunDeleter delete_earlier_run, UnprintedIndexGetter get_unprinted_index)
+             RunDeleter delete_earlier_run, UnprintedIndexGetter get_unprinted_index, WrittenCountGetter get_written_count)
       : config_(config),
         deliver_event_(std::move(deliver_event)),
         delete_earlier_run_(std::move(delete_earlier_run)),
-        get_unprinted_index_(std::move(get_unprinted_index)) {
+        get_unprinted_index_(std::move(get_unprinted_index)), get_written_count_(std::move(get_written_count)) {
     // Both threads end with the process.
     std::thread([this] { watch_signals(); }).detach();
     std::thread([this] { deliver_events(); }).detach();
@@ -144,6 +144,8 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(mutex_);
     return has_queued_lines();
   }
+
+  std::uint64_t get_written_line_count() override { return get_written_count_ ? get_written_count_() : 0; }
 
   void handle_interrupt(const std::function<void(std::optional<std::uint64_t>)>& save_line_count) override {
     if (!is_interrupted_) return;
@@ -277,6 +279,7 @@ class SystemHost final : public Host {
   std::function<void(const Event&)> deliver_event_;
   RunDeleter delete_earlier_run_;
   UnprintedIndexGetter get_unprinted_index_;
+  WrittenCountGetter get_written_count_;
   /// SIGUSR1 acts like SIGTERM, because mpirun forwards it and does not follow it with SIGKILL.
   Descriptor termination_signals_ = block_signals({SIGTERM, SIGUSR1});
   Descriptor interrupt_signal_ = block_signals({SIGINT});
@@ -334,12 +337,12 @@ void raise_descriptor_limit() {
 
 void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                        const std::function<int(const Outcome&)>& get_exit_status, const RunDeleter& delete_earlier_run,
-                       const UnprintedIndexGetter& get_unprinted_index) {
+                       const UnprintedIndexGetter& get_unprinted_index, const WrittenCountGetter& get_written_count) {
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   const bool has_linked_journal = prepare_program_files(config.agent);
-  SystemHost host(config, deliver_event, delete_earlier_run, get_unprinted_index);
+  SystemHost host(config, deliver_event, delete_earlier_run, get_unprinted_index, get_written_count);
   Outcome outcome;
   bool is_refused = false;
   try {

@@ -13,6 +13,8 @@ using RunDeleter = std::function<std::vector<Path>(const AgentConfig& agent, con
 
 /// Returns the index of the first line that the last delivery has left unprinted because SIGINT is pending.
 using UnprintedIndexGetter = std::function<std::optional<std::uint64_t>()>;
+/// See Host::get_written_line_count(). It is called during a delivery, from another thread.
+using WrittenCountGetter = std::function<std::uint64_t()>;
 
 /// Runs this process as an agent with real child processes, and exits with the run's status. SIGTERM requests a stop.
 /// SIGINT ends the agent, and so does the end of standard input if it has a launcher. Without one, the agent first
@@ -21,7 +23,7 @@ using UnprintedIndexGetter = std::function<std::optional<std::uint64_t>()>;
 [[noreturn]] void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                                     const std::function<int(const Outcome&)>& get_exit_status,
                                     const RunDeleter& delete_earlier_run,
-                                    const UnprintedIndexGetter& get_unprinted_index = {});
+                                    const UnprintedIndexGetter& get_unprinted_index = {}, const WrittenCountGetter& get_written_count = {});
 
 /// Passes `request` to the agent of this process, in place of an earlier one that it has not taken. Thread-safe.
 void submit_membership_request(MembershipRequest request);
