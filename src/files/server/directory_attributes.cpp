@@ -79,6 +79,12 @@ void DirectoryAttributes::copy_real_rights(const FileState& directory, const std
   copy_access_rights(is_real ? directory.path : get_proxy(directory), destination);
 }
 
+void DirectoryAttributes::copy_changed_rights(const std::string& path) {
+  const std::string* proxy = private_files_.find_proxy(path);
+  if (proxy != nullptr && (overlay_.contains(path) || changed_proxies_.contains(*proxy)))
+    copy_access_rights(*proxy, path, read_attributes(*proxy).mode | S_IRWXU);
+}
+
 void DirectoryAttributes::keep_time(const std::string& directory) {
   const bool is_first_change = !times_.contains(directory) && !overlay_.contains(directory);
   if (const auto time =

@@ -20,6 +20,8 @@ class DirectoryAttributes {
   void create_directory(const std::string& path, mode_t mode, mode_t mask);
   /// For the writer. Gives the real directory `destination` the access rights of `directory`.
   void copy_real_rights(const FileState& directory, const std::string& destination);
+  /// Gives the real directory `path` the rights of its proxy, if the program has created or changed that.
+  void copy_changed_rights(const std::string& path);
   /// Call this before an entry of `directory` changes, in the view or by a task.
   void keep_time(const std::string& directory);
   /// Call this before the program changes an attribute of `directory`.

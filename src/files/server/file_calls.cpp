@@ -543,8 +543,12 @@ void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_
   if (is_task(access)) return add_staged_mode(fs::read_symlink(descriptor_path));
   editor_.record_rights_change(fs::read_symlink(descriptor_path));
   if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)
-    editor_.get_output_history().record_mode(find_open_file(*file, internal_access), mode & ALLPERMS,
-                                             access.caller.position);
+    record_mode(find_open_file(*file, internal_access), mode, access);
+}
+
+void FileCalls::record_mode(const FileState& file, mode_t mode, const Access& access) {
+  editor_.get_output_history().record_mode(file, mode & ALLPERMS, access.caller.position);
+  editor_.get_local_rights().change_mode(file, mode & ALLPERMS);
 }
 
 FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
@@ -766,8 +770,7 @@ FileReply FileCalls::change_attributes(const std::string& path, int flags, mode_
   if (mode != 0 && is_task(access)) {
     add_staged_mode(reply.text);
   } else if (mode != 0) {
-    editor_.get_output_history().record_mode(view_.resolve_path(path, should_follow(flags), internal_access),
-                                             mode & ALLPERMS, access.caller.position);
+    record_mode(view_.resolve_path(path, should_follow(flags), internal_access), mode, access);
   }
   return reply;
 }

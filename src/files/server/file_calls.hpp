@@ -87,6 +87,8 @@ class FileCalls {
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
  private:
+  /// Code outside tasks gives `file` the mode `mode`.
+  void record_mode(const FileState& file, mode_t mode, const Access& access);
   /// A task sets the mode of the real file `path`. Has no effect unless that is in a staging directory.
   void add_staged_mode(const Path& path);
   /// Returns the original or the output that the program has opened for reading as `descriptor_path`, or null.

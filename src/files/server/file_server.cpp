@@ -754,8 +754,9 @@ FileReply FileServer::handle_output_request(const Request& request) {
         view_.get_histories().confirm_local_output(request.paths[0], request.value, request.size);
       return {};
     case Operation::prepare_local_publication:
-      if (options_.are_outputs_local)
-        prepare_local_publication(view_, request.paths[0], request.paths[1], request.value);
+      if (!options_.are_outputs_local) return {};
+      editor_.get_local_rights().prepare_publication(request.paths[0], request.paths[1]);
+      prepare_local_publication(view_, request.paths[0], request.paths[1], request.value);
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};

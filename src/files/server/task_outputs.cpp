@@ -372,6 +372,8 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
                            has_later_program_mode(view_, file.path))))) {
       editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
     }
+    if (view_.get_options().are_outputs_local && !output.is_store)
+      editor_.get_local_rights().record_replaced_file(file, attributes_.get_attributes(file).mode);
     if (should_keep_versions && output.is_store && file.source == FileSource::program)
       view_.get_path_notes().record_store(file.path);
     const auto member_usages = get_descendants(usages_.get_entries(), file.path);

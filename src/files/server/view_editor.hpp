@@ -9,6 +9,7 @@
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/task_reads.hpp"
+#include "files/server/local_rights.hpp"
 
 namespace reprise::files {
 
@@ -22,6 +23,7 @@ class ViewEditor {
   TaskReads& get_task_reads() { return task_reads_; }
   OutputHistory& get_output_history() { return output_history_; }
   DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
+  LocalRights& get_local_rights() { return local_rights_; }
   RealFiles& get_real_files() { return real_files_; }
   /// Grows with each change, and each opening for one, that a repeat of the program must make again.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -135,6 +137,7 @@ class ViewEditor {
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};
+  LocalRights local_rights_{view_, directory_attributes_};
   std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
   std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
   /// The first installed path of each first path and version, during an installation.
