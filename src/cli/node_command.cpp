@@ -9,6 +9,7 @@
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
 #include "cli/legacy_stop.hpp"
+#include "cli/mpirun_status.hpp"
 #include "cli/node_discovery.hpp"
 #include "cli/node_join.hpp"
 #include "cli/request_file.hpp"
@@ -19,7 +20,6 @@
 #include "cli/usage_error.hpp"
 #include "cluster/state_file.hpp"
 #include "cluster/system/agent_process.hpp"
-#include "cli/mpirun_status.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -152,7 +152,7 @@ void run_node(RunOptions options, const NodeOptions& node_options) {
         return exit_status;
       },
       discard_earlier_run, [&] { return recorder.get_printer().get_first_unprinted_index(); },
- [&] { return recorder.get_printer().get_written_line_count(); });
+      [&] { return recorder.get_printer().get_written_line_count(); });
 }
 
 }  // namespace reprise::cli

@@ -96,7 +96,8 @@ bool OutputPrinter::sync_output() {
   return error_.empty();
 }
 
-bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text, const std::function<void()>& report_progress) {
+bool OutputPrinter::write_interruptibly(int descriptor, std::string_view& text,
+                                        const std::function<void()>& report_progress) {
   pipe_.prepare_write(descriptor);
   while (!text.empty()) {
     std::array<pollfd, 2> sources{pollfd{descriptor, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
@@ -120,7 +121,8 @@ bool OutputPrinter::save_unread_text(std::string_view text) try {
   if (std::exchange(is_pipe_closed_, true))
     cluster::append_to_file(unread_path_, text);
   else
-    write_file_atomically(get_system_disk(), unread_path_, pipe_.take_unread_text().append(text), OpenMode::replace_private);
+    write_file_atomically(get_system_disk(), unread_path_, pipe_.take_unread_text().append(text),
+                          OpenMode::replace_private);
   return true;
 } catch (const std::system_error& error) {
   error_ = error.what();

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <unistd.h>
 #include <atomic>
 #include <functional>
-#include <unistd.h>
 
 #include "cli/output_pipe.hpp"
 #include "cli/print_record.hpp"

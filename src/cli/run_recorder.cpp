@@ -70,7 +70,8 @@ void RunRecorder::handle(const cluster::ErrorText& error) { printer_.print_error
 
 void RunRecorder::handle(const cluster::LogMessage& message) {
   printer_.print_error("reprise: " + message.text + '\n');
-  cluster::append_log(status_directory_ / "reprise.log", fmt::format("{:%F %T} {}\n", get_local_time(), message.text), 0666);
+  cluster::append_log(status_directory_ / "reprise.log", fmt::format("{:%F %T} {}\n", get_local_time(), message.text),
+                      0666);
 }
 
 void RunRecorder::handle(const cluster::Progress& progress) {

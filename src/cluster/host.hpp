@@ -122,7 +122,8 @@ class Host {
   virtual std::size_t get_pending_event_count() = 0;
   /// Whether one of those is OutputLines.
   virtual bool has_pending_lines() = 0;
-  /// While a pipe or a terminal has taken only a part of the pending lines, the index that follows that part. Otherwise 0.
+  /// While a pipe or a terminal has taken only a part of the pending lines, the index that follows that part. Otherwise
+  /// 0.
   virtual std::uint64_t get_written_line_count() { return 0; }
   /// Whether the agent has received SIGTERM.
   virtual bool is_termination_requested() = 0;

@@ -31,8 +31,8 @@ std::uint64_t hash_command(const std::vector<std::string>& command, bool is_chan
 /// Decides which numbered lines of standard output are repeats.
 ///
 /// A line is a repeat if its index has been printed. The exception are the last lines of an earlier command that has
-/// failed or had other arguments: a line of the resumed run repeats one of those only if the text is equal too. The same holds
-/// once the texts show that a restart has printed fewer lines up to the last printed one.
+/// failed or had other arguments: a line of the resumed run repeats one of those only if the text is equal too. The
+/// same holds once the texts show that a restart has printed fewer lines up to the last printed one.
 class PrintedLines {
  public:
   PrintedLines() = default;

@@ -19,7 +19,8 @@ void inherit_access_rights(const std::string& directory, const std::string& path
 
 /// Gives `destination` the access rights of `source`, with `mode` in place of its mode if that is set. If the group or
 /// the ACL cannot be copied, the group of `destination` gets no permission that other users lack. If the file system of
-/// `source` has no ACLs, `destination` keeps those that it has inherited. Does nothing unless both are regular files or both are directories.
+/// `source` has no ACLs, `destination` keeps those that it has inherited. Does nothing unless both are regular files or
+/// both are directories.
 void copy_access_rights(const std::string& source, const std::string& destination, std::optional<mode_t> mode = {});
 
 /// Copies the extended attributes other than POSIX ACLs to the writable `destination`, and for root also the owner.

@@ -12,11 +12,11 @@
 #include <memory>
 #include <utility>
 
+#include "platform/access_rights.hpp"
 #include "platform/base_directory.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
 #include "platform/file_owner.hpp"
-#include "platform/access_rights.hpp"
 
 namespace reprise {
 namespace {

@@ -83,11 +83,13 @@ bool is_superseded(const Event& queued_event, const Event& event) {
 class SystemHost final : public Host {
  public:
   SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event,
-             RunDeleter delete_earlier_run, UnprintedIndexGetter get_unprinted_index, WrittenCountGetter get_written_count)
+             RunDeleter delete_earlier_run, UnprintedIndexGetter get_unprinted_index,
+             WrittenCountGetter get_written_count)
       : config_(config),
         deliver_event_(std::move(deliver_event)),
         delete_earlier_run_(std::move(delete_earlier_run)),
-        get_unprinted_index_(std::move(get_unprinted_index)), get_written_count_(std::move(get_written_count)) {
+        get_unprinted_index_(std::move(get_unprinted_index)),
+        get_written_count_(std::move(get_written_count)) {
     // Both threads end with the process.
     std::thread([this] { watch_signals(); }).detach();
     std::thread([this] { deliver_events(); }).detach();

@@ -23,7 +23,8 @@ using WrittenCountGetter = std::function<std::uint64_t()>;
 [[noreturn]] void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                                     const std::function<int(const Outcome&)>& get_exit_status,
                                     const RunDeleter& delete_earlier_run,
-                                    const UnprintedIndexGetter& get_unprinted_index = {}, const WrittenCountGetter& get_written_count = {});
+                                    const UnprintedIndexGetter& get_unprinted_index = {},
+                                    const WrittenCountGetter& get_written_count = {});
 
 /// Passes `request` to the agent of this process, in place of an earlier one that it has not taken. Thread-safe.
 void submit_membership_request(MembershipRequest request);

@@ -44,11 +44,11 @@ int __vwprintf_chk(int level, const wchar_t* format, va_list arguments) {
 int vwprintf(const wchar_t* format, va_list arguments) { return __vfwprintf_chk(stdout, 0, format, arguments); }
 
 /// The body of a function whose variable arguments follow `format`.
-#define REPRISE_PRINT_WIDE(stream, level)                                  \
-  va_list arguments;                                                       \
-  va_start(arguments, format);                                             \
-  const int result = __vfwprintf_chk(stream, level, format, arguments);    \
-  va_end(arguments);                                                       \
+#define REPRISE_PRINT_WIDE(stream, level)                               \
+  va_list arguments;                                                    \
+  va_start(arguments, format);                                          \
+  const int result = __vfwprintf_chk(stream, level, format, arguments); \
+  va_end(arguments);                                                    \
   return result
 int __fwprintf_chk(FILE* stream, int level, const wchar_t* format, ...) { REPRISE_PRINT_WIDE(stream, level); }
 int fwprintf(FILE* stream, const wchar_t* format, ...) { REPRISE_PRINT_WIDE(stream, 0); }

@@ -15,7 +15,8 @@ struct Creations {
   bool has_new_result = false;  ///< A new name still exists, so any of the old ones may be a result too.
 };
 
-/// A path belongs to the group of its directory, and to those of the names which differ from it only in their decimal digits, only in their hexadecimal ones, or only in the letters and digits before their extension.
+/// A path belongs to the group of its directory, and to those of the names which differ from it only in their decimal
+/// digits, only in their hexadecimal ones, or only in the letters and digits before their extension.
 std::vector<std::string> list_patterns(const std::string& path) {
   std::vector<std::string> patterns{get_parent_path(path)};
   const std::string name = get_file_name(path);

@@ -135,7 +135,8 @@ std::uint64_t CopiedFiles::count_links(const FileState& file) const {
     const auto has_file = [&](const auto& entry) {
       return entry.second.source == FileSource::original && entry.second.first_path == file.first_path;
     };
-    return file.link_count + std::ranges::count_if(overlay_.get_entries(), has_file) - (overlay_.contains(file.first_path) ? 1 : 0);
+    return file.link_count + std::ranges::count_if(overlay_.get_entries(), has_file) -
+           (overlay_.contains(file.first_path) ? 1 : 0);
   }
   if (is_linked) return editor_.get_output_history().count_paths(file);
   return linked_inodes_.contains({file.inode, file.modification_time}) ? 0 : 1;

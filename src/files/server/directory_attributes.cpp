@@ -3,9 +3,9 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include "files/server/kept_directories.hpp"
 #include "files/server/system_files.hpp"
 #include "platform/access_rights.hpp"
-#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 

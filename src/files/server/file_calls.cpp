@@ -200,7 +200,8 @@ std::string FileCalls::locate_directory(const FileState& directory) {
 void FileCalls::create_program_file(const FileState& file, mode_t mode, bool is_temporary, const Access& access,
                                     const std::function<void(const std::string& location, mode_t mode)>& create) {
   const mode_t mask = read_creation_mask(access.pid);
-  if (role_.is_writer()) create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
+  if (role_.is_writer())
+    create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
   editor_.replace_file(file, access, is_temporary, [&](const std::string& location) {
     if (!role_.is_writer()) {
       create(location, S_IRUSR | S_IWUSR);
@@ -632,7 +633,8 @@ void FileCalls::keep_deferred_content(FileState file, const std::string& descrip
   if (!has_content) {
     // The descriptor is a placeholder's, or has been closed, and its inode number has been reused.
     const Descriptor content(open(descriptor_path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (content.get() < 0 || is_within(fs::read_symlink(get_descriptor_path(content)).native(), options_.private_directory) ||
+    if (content.get() < 0 ||
+        is_within(fs::read_symlink(get_descriptor_path(content)).native(), options_.private_directory) ||
         read_attributes(content).size != file.size ||
         read_attributes(content).modification_time != attributes_.get_attributes(file).modification_time) {
       return;
@@ -677,7 +679,8 @@ FileReply FileCalls::make_writable(const std::string& descriptor_path, int flags
                                      is_task(access) ? read_offset(descriptor_path) : std::nullopt, access);
 }
 
-FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset, const Access& access) {
+FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset,
+                                                 const Access& access) {
   if ((flags & separation_mask) != 0)
     return separate_descriptor(id, flags & ~separation_mask, Separation{flags & separation_mask}, access);
   const auto deferred = deferred_files_.find(id);
@@ -692,7 +695,8 @@ FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::opti
   const int intent_flags = offset == file.size ? O_APPEND : offset == 0 ? O_TRUNC : 0;
   flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
-  if (is_task(access)) return {.descriptor = open_path(prepare_task_write(file, flags | intent_flags, access).text, flags)};
+  if (is_task(access))
+    return {.descriptor = open_path(prepare_task_write(file, flags | intent_flags, access).text, flags)};
   return open_for_writing(file, flags, 0, access);
 }
 
@@ -903,7 +907,8 @@ FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t m
   if (file.exists()) throw_errno(EEXIST);
   if (is_task(access)) return prepare_direct_change(file);
   check_directory_is_writable(file);
-  if (role_.is_writer()) create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
+  if (role_.is_writer())
+    create_output_directory(view_, editor_.get_real_files(), get_parent_path(file.path), access.pid);
   editor_.create_directory(file, access, mode, read_creation_mask(access.pid), flags == O_EXCL);
   return {};
 }

@@ -137,7 +137,8 @@ class FileCalls {
   /// The same for a task's `open` with `flags`.
   FileReply prepare_task_write(const FileState& file, int flags, const Access& access);
   /// Returns the reply for the descriptor `id`, which a task is about to write at `offset`.
-  FileReply replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset, const Access& access);
+  FileReply replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset,
+                                        const Access& access);
 
   FileView& view_;
   const ViewOptions& options_ = view_.get_options();

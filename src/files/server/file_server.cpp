@@ -13,10 +13,10 @@
 
 #include "files/server/abandoned_names.hpp"
 #include "files/server/file_backups.hpp"
+#include "files/server/kept_directories.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/writer_notes.hpp"
-#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {

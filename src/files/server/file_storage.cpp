@@ -7,9 +7,9 @@
 #include <random>
 
 #include "files/server/file_backups.hpp"
+#include "files/server/kept_directories.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/version_retention.hpp"
-#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {

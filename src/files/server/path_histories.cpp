@@ -7,9 +7,9 @@
 #include <random>
 #include <utility>
 
+#include "files/output_hash.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/system_files.hpp"
-#include "files/output_hash.hpp"
 
 namespace reprise::files {
 namespace {

@@ -58,7 +58,7 @@ class PathHistories {
 
   FileView& view_;
   std::optional<LegacyHistories> legacy_histories_;
-  std::map<std::string, HashQueue::Hash> real_hashes_;  ///< By path.
+  std::map<std::string, HashQueue::Hash> real_hashes_;                            ///< By path.
   std::map<std::pair<std::string, std::int64_t>, std::uint64_t> touched_hashes_;  ///< By path and modification time.
 };
 

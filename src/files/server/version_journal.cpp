@@ -269,8 +269,8 @@ void VersionJournal::open_directory() {
 }
 
 bool VersionJournal::create_directories() {
-  for (const Path& path : {directory_.parent_path(), directory_, directory_ / "content", directory_ / "inodes",
-                           directory_ / "notes"}) {
+  for (const Path& path :
+       {directory_.parent_path(), directory_, directory_ / "content", directory_ / "inodes", directory_ / "notes"}) {
     if (access(path.c_str(), F_OK) != 0 && mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return false;
   }
   return Descriptor(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600)).get() >= 0;
@@ -626,7 +626,8 @@ void VersionJournal::append_entry(const nlohmann::json& entry) try {
 }
 
 void VersionJournal::throw_write_error(const std::system_error& error) const {
-  throw_disk_error(error.code().value(), fmt::format("cannot keep the earlier versions of files in {}: {}", directory_.string(), error.what()));
+  throw_disk_error(error.code().value(), fmt::format("cannot keep the earlier versions of files in {}: {}",
+                                                     directory_.string(), error.what()));
 }
 
 void VersionJournal::set_writer_position(std::uint64_t position) {

@@ -7,10 +7,10 @@
 
 #include "files/server/directory_listing.hpp"
 #include "files/server/file_backups.hpp"
+#include "files/server/kept_directories.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/version_retention.hpp"
 #include "platform/access_rights.hpp"
-#include "files/server/kept_directories.hpp"
 
 namespace reprise::files {
 namespace {
@@ -161,8 +161,7 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
 
 void ViewEditor::record_rights_change(const std::string& path) {
   const OverlayEntry* change = overlay_.find_entry(path);
-  if (role_.is_writer() && change != nullptr && !change->is_temporary)
-    path_notes_.record_rights_change(path);
+  if (role_.is_writer() && change != nullptr && !change->is_temporary) path_notes_.record_rights_change(path);
 }
 
 void ViewEditor::mark_removed(const FileState& file) {

@@ -6,10 +6,10 @@
 #include "files/server/directory_attributes.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
+#include "files/server/local_rights.hpp"
 #include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/task_reads.hpp"
-#include "files/server/local_rights.hpp"
 
 namespace reprise::files {
 
