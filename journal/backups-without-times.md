@@ -17,5 +17,5 @@ rotates its files resumes. A directory without outputs takes its evidence from t
 A delivered output is only checked for its presence, since a resume restores one that differs. Its record has the birth of the hidden
 directory as its time. With the time of the staged file, a kill between the record and the rename would look like an early backup.
 
-**Precondition.** A backup without any output has no evidence. It equals the two valid states in the first row, which
+**Precondition.** A backup without any output has no evidence, [unless it is restored in place](bugs-backup-without-outputs-resumes.md). It equals the two valid states in the first row, which
 restores-removed-outputs-are-no-backup demands to resume, so neither of the first two stops can be limited to it.

@@ -1,0 +1,17 @@
+# A recovery repeated a task's append
+
+Cases: admin-undeclared-task-write-repeats, appends-fortran-task-stops-repeat, appends-rewritten-file-recovers. Known as a limit, and shown by a model acting as a tester.
+
+**Symptom.** A file that is no output had some rows twice, with status 0.
+
+| Option | Result |
+| --- | --- |
+| Stop at any undeclared write | Refuses runs without a failure, and tasks that rewrite scratch files |
+| Truncate the file to its size at the checkpoint | Tasks of other nodes from before the checkpoint may have appended later. It also needs a record of every append |
+| Stop at the first append that repeats one | Chosen. Each process and epoch keeps its last position for the path, as the name of a link |
+
+A task that truncates, replaces or removes the file clears the record, and so does an empty or missing file, which is the remedy in the message.
+
+**Cost.** A `rename` for each task that appends, and a directory in the journal for each such file.
+
+**What remains.** A descriptor that stays open across tasks is recorded only at its `open`. Changes in place, such as a counter in a file, look like a rewrite. On separate disks, the rows of a lost machine stay there.

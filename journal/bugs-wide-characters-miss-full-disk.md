@@ -1,0 +1,11 @@
+# Wide-character functions missed a full disk
+
+Case: admin-full-disk-drops-wide-character-lines. Found by a model acting as a tester.
+
+**Symptom.** A resume ended with status 0 and a log that lacked lines.
+
+**Cause.** The C library's internal writes cannot be interposed, so each stream function needs a wrapper that reports a failed write to a private copy. These had none.
+
+**Fix.** Wrappers for the wide-character functions, `putw` and the `warn` family. `err` and `error` write to standard error, whose error flag is checked when the process exits.
+
+**Cost.** That of the other stream functions.
