@@ -33,3 +33,6 @@ it to the files that its own machine has written, unless their times have change
 
 **Second reading.** The reader tried a stop at the first `stat` of a file of the run after the view has lost the order. `os.path.exists`, `std::filesystem::exists`
 and Fortran's `INQUIRE` make that call too, so it would end the recovery of most programs that have predicated outputs. Accepted as a precondition.
+
+**Writes to open files** (times-open-files-tie-in-recovery, open). In six recoveries, 0 to 20 of 20 comparisons had the sequential result. Two fixes were examined by reading, and not built.
+Reporting each write of a fast-forward costs a request for each file and step, several times the repeat of a small step. Setting a fine time after each write makes the copy look as if the program had set its time, which the installation then keeps.

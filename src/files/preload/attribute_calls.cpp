@@ -94,6 +94,7 @@ int translate_status(int result, struct statx* status, int descriptor, FileStatu
 template <class Status, class Call>
 int read_status(PathAt target, int flags, Status* status, const Call& call) {
   const int descriptor = target.path == nullptr || *target.path == '\0' ? target.directory : -1;
+  if (descriptor >= 0) follow_replacements();
   FileStatus expected;
   const int result = call_on_file(Operation::look_up, target, flags, call, &expected);
   return translate_status(result, status, descriptor, expected);

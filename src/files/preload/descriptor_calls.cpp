@@ -216,6 +216,7 @@ ssize_t readv(int descriptor, const iovec* parts, int part_count) {
 
 off_t lseek(int descriptor, off_t offset, int origin) noexcept {
   if (origin == SEEK_SET || origin == SEEK_CUR) return REPRISE_NEXT(lseek)(descriptor, offset, origin);
+  follow_replacements();
   const off_t result = REPRISE_NEXT(lseek)(descriptor, offset, origin);
   check_task_read(descriptor);
   return result;
@@ -282,7 +283,10 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   const auto call = [&] { return REPRISE_NEXT(ioctl)(descriptor, request, argument); };
-  if (request == FIONREAD) share_with_task(descriptor);
+  if (request == FIONREAD) {
+    follow_replacements();
+    share_with_task(descriptor);
+  }
   if (request != FICLONE && request != FICLONERANGE) return call();
   const auto source = static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
                                                           : static_cast<file_clone_range*>(argument)->src_fd);

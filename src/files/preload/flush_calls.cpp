@@ -45,6 +45,7 @@ int fclose(FILE* stream) {
 }
 
 int fseek(FILE* stream, long offset, int origin) {
+  follow_replacements();
   const int result = call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
   check_task_read(stream->_fileno);  // The call may read a block, or the size.
   return result;

@@ -129,6 +129,18 @@ bool has_program_process(pid_t pid, pid_t issuing_pid, const std::string& addres
          });
 }
 
+/// Whether two processes share writable memory other than semaphores and that of the runtime.
+bool share_memory(pid_t pid, pid_t other_pid) {
+  const std::vector<MappedFile> other_files = list_shared_mappings(other_pid);
+  return std::ranges::any_of(list_shared_mappings(pid), [&](const MappedFile& file) {
+    const auto is_same_file = [&](const MappedFile& other) {
+      return other.is_writable && other.inode == file.inode && other.path == file.path;
+    };
+    return !file.path.starts_with("/memfd:reprise") && !file.path.starts_with("/dev/shm/sem.") &&
+           std::ranges::any_of(other_files, is_same_file);
+  });
+}
+
 std::string extend_inherited_variable(const char* name, const std::string& value) {
   const char* inherited = std::getenv(name);
   return inherited == nullptr ? fmt::format("{}={}", name, value) : fmt::format("{}={}:{}", name, inherited, value);
@@ -687,6 +699,12 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
   } else if (caller.seen_position != 0 && caller.has_unfinished_tasks() && request.have_tasks_finished != true) {
     position = find_position(internal_access, max_position);
     is_conflict = position != 0 && request.have_tasks_finished == false;
+  } else if (const pid_t issuing_pid = view_.get_issuing_pid();
+             caller.scope == Scope::program && counters_->position_with_tasks != 0 && issuing_pid != 0 &&
+             request.pid != issuing_pid && request.operation <= Operation::list_directory) {
+    // No call shows that a task has passed work through shared memory.
+    is_conflict = find_change_position(request, path, internal_access, max_position) != 0 &&
+                  share_memory(request.pid, issuing_pid);
   }
   if (!is_conflict) return position;
   if (is_child) {
