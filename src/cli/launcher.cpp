@@ -90,6 +90,15 @@ class Launcher final : public AgentPool {
 
  private:
   [[nodiscard]] std::size_t get_agent_count() const override { return slots_.size(); }
+  /// Rank 0 needs the most: connections to the other nodes' programs and storage servers.
+  [[nodiscard]] std::size_t get_max_agent_count(std::size_t descriptor_count) const override {
+    return (descriptor_count - std::min(descriptor_count, reserved_descriptor_count)) * 2 / 5;
+  }
+  [[nodiscard]] std::optional<std::string> find_start_failure(NodeId id) const override {
+    if (slots_.at(id).early_error_count < max_early_error_count) return std::nullopt;
+    return fmt::format("the agent of node {} failed {} times in a row", id, max_early_error_count);
+  }
+  void reset_failures(NodeId id) override { slots_.at(id).early_error_count = 0; }
   [[nodiscard]] bool is_reusable(NodeId /*id*/, const UserRequest& request) const override {
     return request.hosts.empty();
   }
@@ -98,7 +107,12 @@ class Launcher final : public AgentPool {
     if (!request.hosts.empty())
       throw std::invalid_argument("--hostfile: the nodes of a local run listen only on this machine");
     slots_.emplace_back().is_restart = true;
-    start_agent(slots_.size() - 1);
+    try {
+      start_agent(slots_.size() - 1);
+    } catch (const std::system_error&) {
+      slots_.pop_back();
+      throw;
+    }
   }
 
   [[nodiscard]] std::vector<Address> list_added_nodes() const override {
@@ -148,12 +162,13 @@ class Launcher final : public AgentPool {
     const bool is_early_error = exit.signal_number != SIGKILL && exit.exit_status != cluster::stopped_exit_status &&
                                 get_time() - slot.start_time < stable_lifetime;
     slot.early_error_count = is_early_error ? slot.early_error_count + 1 : 0;
-    if (resizer_.is_leaving(id)) {
+    const auto failure = find_start_failure(id);
+    if (resizer_.is_leaving(id) || (failure && resizer_.is_starting(id))) {
       slot.restart_time = get_time() + drained_restart_delay;
-    } else if (slot.early_error_count < max_early_error_count) {
-      slot.restart_time = get_time() + slot.early_error_count * first_restart_delay;
+    } else if (failure) {
+      abort_run(1, *failure);
     } else {
-      abort_run(1, fmt::format("the agent of node {} failed {} times in a row", id, max_early_error_count));
+      slot.restart_time = get_time() + slot.early_error_count * first_restart_delay;
     }
   }
 

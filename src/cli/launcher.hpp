@@ -21,6 +21,8 @@ inline constexpr Duration drained_restart_delay = std::chrono::seconds(1);
 inline constexpr Duration exit_timeout = std::chrono::seconds(2);
 /// An agent that ends after this time has not failed at its start.
 inline constexpr Duration stable_lifetime = std::chrono::seconds(10);
+/// The open files that a process needs besides those for each node.
+inline constexpr std::size_t reserved_descriptor_count = 64;
 
 inline Duration get_time() { return get_system_clock().get_time(); }
 

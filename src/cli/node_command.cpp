@@ -79,8 +79,8 @@ void check_stopped_lines(const cluster::ProcessConfig& config) {
 [[noreturn]] void forward_requests(const Path& node_directory) {
   while (true) {
     get_system_clock().sleep_for(request_poll_interval);
-    if (const auto request = take_request(node_directory))
-      cluster::submit_membership_request({request->drained_nodes, request->active_count});
+    for (const UserRequest& request : take_requests(node_directory))
+      cluster::submit_membership_request({request.drained_nodes, request.active_count});
   }
 }
 
@@ -140,7 +140,7 @@ void run_node(RunOptions options, const NodeOptions& node_options) {
     check_stopped_lines(config);
   }
   RunRecorder recorder(options, layout.nodes, config.agent.directory, false);
-  withdraw_request(config.agent.directory);  // It was meant for an earlier command.
+  clear_requests(config.agent.directory);  // They were meant for an earlier command.
   cluster::block_agent_signals();
   std::thread(forward_requests, Path(config.agent.directory)).detach();
   cluster::run_agent_process(

@@ -90,6 +90,12 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                                 " does not exist on that host; it must be on a shared file system");
   }
   if (!request.is_restart) check_node_directories(request);
+  // Only an error before the reply reaches the launcher.
+  if (request.is_restart) {
+    const Path directory = absolute(get_node_directory(request.run_directory, request.index));
+    create_directories(get_system_disk(), directory);
+    check_system_call(access(directory.c_str(), W_OK), "cannot write to", directory);
+  }
   // If the directory is shared, the launcher has read it.
   const bool needs_progress = !request.is_restart && !is_directory_locked(request.run_directory, false);
   return {"",
@@ -100,7 +106,8 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                                  request.is_resume || request.is_overwrite || !request.job_id.empty()),
           needs_progress ? read_job_progress(request.job_id, request.run_directory, {}) : JobProgress{},
           request.needs_logged_lines ? read_logged_line_hashes(request.run_directory, request.index)
-                                     : std::deque<std::uint64_t>()};
+                                     : std::deque<std::uint64_t>(),
+          get_numeric_host(host)};
 }
 
 /// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <list>
+#include <ranges>
 #include <set>
 
 #include "cli/heartbeat_sender.hpp"
@@ -16,6 +17,7 @@
 #include "cli/slurm.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "platform/resolver.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
@@ -55,6 +57,7 @@ struct RemoteNode {
   std::unique_ptr<Connection> connection;
   Duration retry_time{0};
   std::uint32_t failure_count = 0;  ///< Consecutive connections that failed or were short-lived.
+  std::string setup_error;          ///< Of the last one.
   bool is_restart = false;
   bool is_terminated = false;  ///< Its last agent has been drained after SIGTERM.
 };
@@ -103,6 +106,19 @@ class RemoteLauncher final : public AgentPool {
   static bool is_ready(const RemoteNode& node) { return node.connection && node.connection->reply; }
 
   [[nodiscard]] std::size_t get_agent_count() const override { return nodes_.size(); }
+  [[nodiscard]] std::size_t get_max_agent_count(std::size_t descriptor_count) const override {
+    return descriptor_count - std::min(descriptor_count, reserved_descriptor_count);
+  }
+  [[nodiscard]] std::optional<std::string> find_start_failure(NodeId id) const override {
+    const RemoteNode& node = nodes_.at(id);
+    if (node.failure_count < max_failure_count || is_ready(node)) return std::nullopt;
+    return fmt::format("cannot start {}: {} attempts to run {} there have failed{}", describe(id), max_failure_count,
+                       executable_, node.setup_error.empty() ? "" : ": " + node.setup_error);
+  }
+  void reset_failures(NodeId id) override {
+    nodes_.at(id).failure_count = 0;
+    nodes_[id].retry_time = {};
+  }
   [[nodiscard]] std::vector<Address> list_added_nodes() const override {
     return {addresses_.begin() + static_cast<std::ptrdiff_t>(listed_count_), addresses_.end()};
   }
@@ -143,19 +159,28 @@ class RemoteLauncher final : public AgentPool {
     nodes_.emplace_back().is_restart = true;
   }
 
+  /// A machine must have one name in the run, or its nodes would count as separate disks.
+  void record_address(NodeId id) {
+    const SetupReply& reply = *nodes_[id].connection->reply;
+    plan_.nodes[id].port = reply.port;
+    // A machine may know its own name only by a loopback address.
+    const std::string numeric_host =
+        is_loopback_host(reply.numeric_host) ? get_numeric_host(reply.host) : reply.numeric_host;
+    const std::string& key = is_loopback_host(numeric_host) ? reply.host : numeric_host;
+    addresses_.push_back({host_names_.emplace(key, reply.host).first->second, reply.port});
+  }
+
   /// Ids have no gaps, so an added node waits for the earlier ones, and is given up with them.
   void start_added_nodes() {
     for (NodeId id = addresses_.size(); id < nodes_.size() && is_ready(nodes_[id]); ++id) {
-      const SetupReply& reply = *nodes_[id].connection->reply;
-      plan_.nodes[id].port = reply.port;
-      addresses_.push_back({reply.host, reply.port});
+      record_address(id);
       recorder_.set_added_host(id, plan_.nodes[id].host);
       configure(id);
     }
     const NodeId id = addresses_.size();
-    if (id == nodes_.size() || nodes_[id].failure_count < max_failure_count) return;
-    resizer_.refuse(fmt::format("cannot start {}: {} attempts to run {} there have failed; see reprise.log",
-                                describe(id), max_failure_count, executable_));
+    const auto failure = id < nodes_.size() ? find_start_failure(id) : std::nullopt;
+    if (!failure) return;
+    resizer_.cancel_added_nodes(id, *failure);
     nodes_.resize(id);
     plan_.nodes.resize(id);
   }
@@ -257,11 +282,7 @@ class RemoteLauncher final : public AgentPool {
       recorder_.get_printer().adopt_logged_lines(nodes_[id].connection->reply->logged_line_hashes);
       break;
     }
-    for (NodeId id = 0; id < nodes_.size(); ++id) {
-      const SetupReply& reply = *nodes_[id].connection->reply;
-      plan_.nodes[id].port = reply.port;
-      addresses_.push_back({reply.host, reply.port});
-    }
+    for (NodeId id = 0; id < nodes_.size(); ++id) record_address(id);
     for (NodeId id = 0; id < nodes_.size(); ++id) configure(id);
   }
 
@@ -298,9 +319,11 @@ class RemoteLauncher final : public AgentPool {
       if (recorder_.record(cluster::decode_line<cluster::Event>(line))) send(id, output_acknowledgement);
     } else if (auto reply = deserialize_line<SetupReply>(line); reply.error.empty()) {
       connection.reply = std::move(reply);
+      nodes_[id].setup_error.clear();
       if (id < addresses_.size()) configure(id);
     } else {
       const std::string message = describe(id) + ": " + reply.error;
+      nodes_[id].setup_error = reply.error;
       has_started_ ? log(message) : abort_run(1, message);
     }
     return true;
@@ -332,13 +355,13 @@ class RemoteLauncher final : public AgentPool {
     node.retry_time =
         get_time() + first_retry_delay * (1 << std::min(node.failure_count - 1, max_retry_delay_exponent));
     if (configuration_time) log("lost the connection to " + describe(id) + "; reconnecting");
-    const auto has_failed = [](const RemoteNode& other) {
-      return other.failure_count >= max_failure_count && !is_ready(other);
+    const auto is_unavailable = [this](NodeId other) {
+      return resizer_.is_leaving(other) ? !is_ready(nodes_[other]) : find_start_failure(other).has_value();
     };
-    if (!has_started_ && has_failed(node)) {
-      abort_run(1, fmt::format("cannot start {}: {} attempts to run {} there have failed", describe(id),
-                               max_failure_count, executable_));
-    } else if (!may_be_isolated && std::ranges::all_of(nodes_, has_failed)) {
+    if (const auto failure = find_start_failure(id); failure && !has_started_) {
+      abort_run(1, *failure);
+    } else if (!may_be_isolated &&
+               std::ranges::all_of(std::views::iota(NodeId{0}, static_cast<NodeId>(nodes_.size())), is_unavailable)) {
       abort_run(1, fmt::format("every node has failed {} times in a row", max_failure_count));
     }
   }
@@ -419,6 +442,7 @@ class RemoteLauncher final : public AgentPool {
   std::list<SharedStep> shared_steps_;
   const std::size_t listed_count_ = nodes_.size();  ///< Without the added nodes.
   std::vector<Address> addresses_;                  ///< As the agents have reported them at their first start.
+  std::map<std::string, std::string> host_names_;   ///< Those in `addresses_`, by their numeric addresses.
   Resizer resizer_{*this, recorder_};
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();

@@ -13,21 +13,28 @@
 namespace reprise::cli {
 
 inline constexpr Duration request_poll_interval = std::chrono::milliseconds(500);
+inline constexpr const char* no_remaining_node_message =
+    "no node would remain; to stop the run at a checkpoint, send it SIGTERM";
 
 struct UserRequest {
+  std::string id{};  ///< Random for each command, so that concurrent ones take only their own results.
   std::vector<NodeId> drained_nodes{};
   std::optional<std::uint32_t> active_count{};
   std::vector<std::string> hosts{};                      ///< The entries of `--hostfile`.
   std::map<std::string, std::string> failure_domains{};  ///< By host.
 };
 
-/// These two are called by the command, which repeats its request until the status shows the result.
-void write_request(const Path& status_directory, const UserRequest& request);
-/// Removes the request if no process has taken it. Returns the message with which it was refused, if any.
-std::optional<std::string> withdraw_request(const Path& status_directory);
+// These two are called by the command, which repeats its request until it has a result.
 
-/// Ignores a file that is malformed, or that belongs to another user.
-std::optional<UserRequest> take_request(const Path& status_directory);
-void refuse_request(const Path& status_directory, const std::string& message);
+void write_request(const Path& status_directory, const UserRequest& request);
+/// Removes the request `id` if no process has taken it. Returns its answer, if there is one.
+std::optional<std::string> withdraw_request(const Path& status_directory, const std::string& id);
+
+/// Ignores the files that are malformed, or that belong to another user.
+std::vector<UserRequest> take_requests(const Path& status_directory);
+/// `error` is the message that refuses the request, or empty once all nodes that it needs have joined.
+void answer_request(const Path& status_directory, const std::string& id, const std::string& error);
+/// Removes the requests and answers that interrupted commands have left.
+void clear_requests(const Path& status_directory);
 
 }  // namespace reprise::cli

@@ -197,6 +197,7 @@ void RunRecorder::write_status() {
                 {"spares", status_.spares},
                 {"leaving", status_.leaving_nodes},
                 {"drained", status_.drained_nodes},
+                {"unfit", status_.unfit_nodes},
                 {"removed", status_.removed_nodes},
                 {"is_membership_settled", status_.is_membership_settled}};
   if (const auto& losses = status_.survivable_losses) {

@@ -47,6 +47,8 @@ Json list_nodes(const Json& file, const std::string& run_state, bool is_active) 
     if (is_active) nodes.at(id)["state"] = "draining";
   }
   for (const std::size_t id : file.value("drained", Json::array())) nodes.at(id)["state"] = "drained";
+  for (const Json& entry : file.value("unfit", Json::array()))
+    nodes.at(entry.at(0).get<std::size_t>())["error"] = entry.at(1);
   for (Json& node : nodes) node["is_removed"] = false;
   for (const std::size_t id : file.value("removed", Json::array())) nodes.at(id)["is_removed"] = true;
   return nodes;
@@ -173,6 +175,9 @@ void print_text(const Json& status, bool is_detailed) {
                is_detailed ? fmt::format("{:>6}", load.is_null() ? "-" : load.dump() + '%') : "",
                format_cell(node.at("host")));
   }
+  for (const Json& node : status.at("nodes")) {
+    if (node.contains("error")) fmt::print("{}\n", describe_node_error(node));
+  }
   if (const std::vector<std::string> messages = status.at("recent_messages"); is_detailed && !messages.empty())
     fmt::print("recent messages:\n  {}\n", fmt::join(messages, "\n  "));
 }
@@ -204,6 +209,11 @@ int print_status(const std::string& run_directory, bool is_json, bool is_watchin
     if (!is_watching || is_final_state(state) || state == "interrupted" || std::fflush(stdout) != 0) return 0;
     std::this_thread::sleep_for(watch_interval);
   }
+}
+
+std::string describe_node_error(const nlohmann::ordered_json& node) {
+  return fmt::format("Node {} gets no tiles, because the program fails there: {}", format_cell(node.at("index")),
+                     format_cell(node.at("error")));
 }
 
 }  // namespace reprise::cli

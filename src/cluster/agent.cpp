@@ -258,6 +258,7 @@ class Agent {
     }
     state_error_ = error;
     check_termination();
+    if (is_unfit_joiner()) submit_request({.drained_nodes = {config_.id}});
     const auto* search = std::get_if<EpochSearch>(&state_);
     if (search == nullptr) return;
     if ((config_.has_launcher || node_.host.is_termination_requested()) && search->has_missed_outcome()) {
@@ -268,6 +269,13 @@ class Agent {
       exit_message_ = *message;
       is_done_ = true;
     }
+  }
+
+  /// Such a node leaves through a drain, since it may have got a vote and copies. A launcher decides that for its
+  /// nodes.
+  [[nodiscard]] bool is_unfit_joiner() const {
+    return !config_.has_launcher && config_.id >= config_.nodes.size() && !node_.fitness.has_passed &&
+           !node_.fitness.cause.empty();
   }
 
   /// A terminated agent stays in its epoch until that releases it or stops. Without an epoch, no copy can be rebuilt.
@@ -399,6 +407,8 @@ class Agent {
         exit_message_ += ". The output files here are incomplete; the complete ones go to " +
                          node_.describe(member.get_active_nodes()[0].node);
       }
+      is_refused_ = is_unfit_joiner();
+      if (is_refused_) exit_message_ = "cannot join, and the run continues without this node: " + node_.fitness.cause;
       is_done_ = true;
     } else if (member.get_failure()) {
       const Failure& failure = *member.get_failure();

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 // The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id, acknowledged_task_count, recoveries,
-    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, last_cut, first_epoch,
+    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, unfit_nodes, last_cut, first_epoch,
     is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status, peak_rss_bytes,
     has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
     parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
@@ -74,8 +74,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
-                                   is_all_standing_by, standby_state, is_shared_state_visible, sharing, directory_hash,
-                                   saved_membership_count)
+                                   is_all_standing_by, standby_state, unfitness, is_shared_state_visible, sharing,
+                                   directory_hash, saved_membership_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -93,7 +93,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_machine_count, failure_domains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
-                                   removed_nodes, leaving_nodes, drained_nodes, is_membership_settled,
+                                   removed_nodes, leaving_nodes, drained_nodes, unfit_nodes, is_membership_settled,
                                    has_own_checkpoint)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExpectedCheckpoint, epoch, task_count, omitted_hosts)

@@ -103,6 +103,7 @@ void Coordinator::handle_tick() {
   node_.host.emit_event(
       Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress, total.load_percents});
   update_lagging_spares();
+  admission_.update_unfit_nodes();
   advance_membership();
   advance_drains(total.progress);
   invite_absent_nodes();

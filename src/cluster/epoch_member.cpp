@@ -98,6 +98,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   node.apply_metadata_store_config(state_.metadata_store);
   if (state_.is_acknowledged && state_.checkpoint) update_standbys(state_.checkpoint->get_record());
   if (!rank) {
+    node.fitness.is_on_trial = true;
     probe_former_neighbours();
     return;
   }
@@ -153,6 +154,12 @@ StandbyState EpochMember::get_standby_state() const {
   return node_.config.standby_mode == StandbyMode::off ? StandbyState::ready : node_.standbys.get_state();
 }
 
+void EpochMember::update_fitness() {
+  const StandbyState standby_state = node_.standbys.get_state();
+  if (standby_state == StandbyState::failed) node_.fitness.cause = node_.standbys.get_failure_cause();
+  if (standby_state == StandbyState::ready) node_.fitness.record_success();
+}
+
 void EpochMember::update_standbys(const CommitRecord& record) {
   const StandbyMode mode = node_.config.standby_mode;
   // The program may not match a checkpoint of the user's earlier command, or not pass its position.
@@ -196,7 +203,7 @@ void EpochMember::apply_state(EpochState state) {
     update_standbys(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
-  const bool has_new_status = is_new || has_new_holders ||
+  const bool has_new_status = is_new || has_new_holders || state_.history.unfit_nodes != previous.history.unfit_nodes ||
                               state_.is_placement_outdated != previous.is_placement_outdated ||
                               state_.is_membership_committed != previous.is_membership_committed ||
                               state_.metadata_store.version != previous.metadata_store.version ||
@@ -401,6 +408,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
       total.load_percents.emplace_back(node_.config.id, load);
   } else {
     total.progress.standby_state = get_standby_state();
+    total.progress.unfitness = node_.fitness.cause;
     total.progress.is_shared_state_visible = is_shared_state_visible_;
     total.progress.directory_hash = node_.hash_directories();
   }
@@ -429,6 +437,7 @@ bool EpochMember::is_shared_directory_witness(NodeId spare) const {
 }
 
 void EpochMember::process_events() {
+  if (!rank_) update_fitness();
   // The first acknowledgement follows the coordinator's write to the shared directory.
   if (!rank_ && !is_shared_state_visible_ && (state_.is_acknowledged || state_.sequence > 1) &&
       is_shared_directory_witness(node_.config.id))
@@ -482,6 +491,7 @@ void EpochMember::describe_membership(RunStatus& status) const {
     if (removed_nodes.erase(node) != 0 || !is_staying(states[node])) status.is_membership_settled = false;
   }
   status.drained_nodes.assign(state_.history.drained_nodes.begin(), state_.history.drained_nodes.end());
+  status.unfit_nodes = state_.history.unfit_nodes;
   status.removed_nodes.assign(removed_nodes.begin(), removed_nodes.end());
 }
 

@@ -118,6 +118,7 @@ class EpochMember {
   std::optional<Duration> extend_silence(Silence& silence) const;
   void probe_former_neighbours();
   [[nodiscard]] StandbyState get_standby_state() const;
+  void update_fitness();
   void update_standbys(const CommitRecord& record);
   void describe_membership(RunStatus& status) const;
   void update_storage_membership();

@@ -192,6 +192,7 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
     }
   }
   if (failure.kind == Kind::disk_full) history.excluded_nodes.push_back(failure.suspect);
+  if (failure.kind == Kind::node_unfit) history.unfit_nodes[failure.suspect] = failure.message;
   const std::set distinct_nodes(history.excluded_nodes.begin(), history.excluded_nodes.end());
   history.excluded_nodes.assign(distinct_nodes.begin(), distinct_nodes.end());
   if (failure.kind == Kind::disk_full && ++history.full_disk_count >= max_full_disk_count) {
@@ -214,11 +215,14 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
 void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std::uint64_t last_epoch,
                   EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
+  bool is_fitness_required = true;
   const auto is_excluded = [&](const auto& entry) {
     return std::ranges::count(excluded_nodes, entry.first) != 0 ||
+           (is_fitness_required && start.state.history.unfit_nodes.contains(entry.first)) ||
            start.state.history.is_leaving({entry.first, entry.second.incarnation});
   };
   if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
+  if (std::ranges::all_of(promises, is_excluded)) is_fitness_required = false;
   if (std::ranges::all_of(promises, is_excluded)) start.state.history.departures.clear();
   const std::size_t available_count = promises.size() - std::ranges::count_if(promises, is_excluded);
 

@@ -47,8 +47,9 @@ struct RunStatus {
   std::vector<NodeId> removed_nodes{};                ///< The run needs neither their votes nor their copies.
   std::vector<NodeId> leaving_nodes{};
   std::vector<NodeId> drained_nodes{};
-  bool is_membership_settled = false;  ///< The membership is committed, and all members that stay have a vote.
-  bool has_own_checkpoint = false;     ///< The epoch has committed one, so its members hold the copies.
+  std::map<NodeId, std::string> unfit_nodes{};  ///< See RunHistory.
+  bool is_membership_settled = false;           ///< The membership is committed, and all members that stay have a vote.
+  bool has_own_checkpoint = false;              ///< The epoch has committed one, so its members hold the copies.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

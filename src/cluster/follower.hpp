@@ -7,7 +7,9 @@ namespace reprise::cluster {
 /// What a program without a rank has reported since the last call.
 struct StandbyEvents {
   std::optional<StandbyReady> ready;
-  bool has_failed = false;
+  std::optional<std::string> failure;  ///< Its own report, or else how it has ended.
+  bool has_unexplained_exit = false;
+  std::string error_text;  ///< Of its standard error.
 };
 StandbyEvents take_standby_events(Program& program);
 
@@ -31,6 +33,8 @@ class Follower {
   /// Call once in each heartbeat interval.
   void handle_tick();
   [[nodiscard]] StandbyState get_state() const;
+  /// Why the last process has failed, in StandbyState::failed.
+  [[nodiscard]] const std::string& get_failure_cause() const { return failure_cause_; }
 
  private:
   struct Target {
@@ -41,6 +45,7 @@ class Follower {
   [[nodiscard]] bool can_reach(const ProgramConfig& config) const;
   std::unique_ptr<Program> release_program();
   void discard_program();
+  void handle_failure(std::string cause);
 
   Host* host_;
   Clock* clock_;
@@ -50,6 +55,8 @@ class Follower {
   std::optional<Duration> target_time_;  ///< Set while the process moves.
   bool has_reached_target_ = false;
   std::uint32_t failure_count_ = 0;  ///< Of processes, since one last reached a target.
+  std::string error_tail_;           ///< Of the process.
+  std::string failure_cause_;
   Duration retry_time_{0};
 };
 

@@ -13,7 +13,10 @@ std::vector<MemberState> list_member_states(const AgentConfig& config, const std
     if (history.is_leaving(member)) {
       states.at(member.node) = history.departures.at(member.node).is_released ? released : providing_copies;
     } else {
-      states.at(member.node) = std::ranges::count(history.excluded_nodes, member.node) != 0 ? excluded : spare;
+      states.at(member.node) =
+          std::ranges::count(history.excluded_nodes, member.node) != 0 || history.unfit_nodes.contains(member.node)
+              ? excluded
+              : spare;
     }
   }
   return states;

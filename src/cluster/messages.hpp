@@ -103,6 +103,8 @@ struct RunHistory : RunIdentity {
   std::uint32_t full_disk_count = 0;
   /// Alive, but unreachable from some active node or without disk space. They serve as spares only.
   std::vector<NodeId> excluded_nodes;
+  /// The spares on which the program fails, with the cause. They get a rank only if no other node is left.
+  std::map<NodeId, std::string> unfit_nodes;
   /// The reporter and the suspect of the latest silent link, if that has excluded the suspect.
   std::optional<std::pair<NodeId, NodeId>> last_cut;
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
@@ -249,7 +251,8 @@ struct Failure {
     output_conflict,  ///< No failure: the programs restart with synchronous outputs.
     launch_conflict,  ///< The same with synchronous launches.
     worker_conflict,  ///< The same with one worker.
-    disk_full         ///< The suspect cannot run the program, and serves as a spare.
+    disk_full,        ///< The suspect cannot run the program, and serves as a spare.
+    node_unfit        ///< The same, since its program has failed before its first task. See Fitness.
   };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
@@ -454,7 +457,8 @@ struct Heartbeat {
 enum class StandbyState : std::uint8_t {
   starting,
   lagging,  ///< It would delay an epoch by seconds, or its node may be cut off from an active node.
-  ready
+  ready,
+  failed  ///< Several processes in a row have not reached a checkpoint.
 };
 /// The part of a SubtreeState whose changes are sent at once.
 struct SubtreeProgress {
@@ -469,6 +473,7 @@ struct SubtreeProgress {
   bool needs_abort = false;  ///< See ProgramMonitor::needs_abort().
   bool is_all_standing_by = false;
   StandbyState standby_state = StandbyState::starting;  ///< Of a spare.
+  std::string unfitness;                                ///< Of a spare. See Fitness::cause.
   std::vector<NodeId> terminating_nodes;                ///< Their agents have received SIGTERM.
   std::vector<std::string> failed_metadata_store_members;
   std::string storage_status;

@@ -5,6 +5,7 @@
 
 #include "cluster/checkpoint_schedule.hpp"
 #include "cluster/failure_timeout.hpp"
+#include "cluster/fitness.hpp"
 #include "cluster/host.hpp"
 #include "cluster/metadata_store_driver.hpp"
 #include "cluster/peers.hpp"
@@ -108,6 +109,7 @@ class Node {
   std::optional<Duration> failure_time;      ///< When this agent last entered an epoch that began with a recovery.
   std::optional<Duration> failure_interval;  ///< Between the last two values of `failure_time`.
   StandbyPool standbys{host, platform.get_clock()};
+  Fitness fitness;
 
  private:
   void start_storage_server();

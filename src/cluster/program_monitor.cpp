@@ -45,6 +45,8 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
       rank_(rank),
       active_nodes_(get_node_ids(start.active_nodes)),
       server_cpu_time_(node.storage_server->get_cpu_time()) {
+  // An unfit node has its rank for lack of others, so its error is the run's.
+  if (start.state.history.unfit_nodes.contains(node.config.id)) node.fitness.is_on_trial = false;
   const ProgramConfig config = create_program_config(node, start.active_nodes, start.state, rank);
   // This node's standbys may have the same fault, and another node's new process would take it for a divergence.
   if (follows_standby_failure(start.state)) node.standbys.clear();
@@ -95,6 +97,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     report_ = *report;
     report_time_ = node_.get_time();
     is_running_ = !report->is_fast_forwarding;
+    if (is_running_) node_.fitness = {.cause = {}, .is_on_trial = false, .has_passed = true};
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;
     if (const std::string text = format_hidden_text(false); failure->is_from_own_task && !text.empty())
@@ -185,7 +188,14 @@ void ProgramMonitor::set_error(int exit_status, const std::string& description) 
   } else if (rank_ != 0 || error_tail_.find(*reported_error_) == std::string::npos) {
     message = *reported_error_;
   }
-  error_ = Outcome{epoch_, exit_status, false, message, {}, {}};
+  if (!node_.fitness.is_on_trial) {
+    error_ = Outcome{epoch_, exit_status, false, message, {}, {}};
+    return;
+  }
+  // If the error is not this node's fault, it recurs without it.
+  node_.fitness.cause = reported_error_.value_or(message);
+  node_.standbys.clear();
+  failure_ = Failure{epoch_, Failure::Kind::node_unfit, node_.config.id, node_.fitness.cause};
 }
 
 void ProgramMonitor::handle_exit(const ProgramExit& exit) {

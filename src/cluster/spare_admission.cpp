@@ -115,4 +115,24 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
   }
 }
 
+void SpareAdmission::update_unfit_nodes() {
+  const std::map<NodeId, std::string>& previous_nodes = member_.get_state().history.unfit_nodes;
+  std::map<NodeId, std::string> unfit_nodes;
+  for (const auto& [node, child] : member_.get_children()) {
+    const bool has_reported = child.subtree.epoch == member_.get_state().epoch;
+    const std::string& cause = child.subtree.progress.unfitness;
+    if (!child.is_spare || (has_reported && cause.empty())) continue;
+    if (const auto previous = previous_nodes.find(node); previous != previous_nodes.end()) {
+      unfit_nodes.insert(*previous);
+    } else if (has_reported) {
+      node_.log(fmt::format("{} gets no tiles, because the program fails there: {}", node_.describe(node), cause));
+      unfit_nodes[node] = cause;
+    }
+  }
+  if (unfit_nodes == previous_nodes) return;
+  EpochState state = member_.get_state();
+  state.history.unfit_nodes = std::move(unfit_nodes);
+  member_.apply_state(std::move(state));
+}
+
 }  // namespace reprise::cluster

@@ -16,6 +16,8 @@ class SpareAdmission {
   void handle_join(NodeId peer, const Join& join);
   /// Call after every event, with the progress of all active nodes.
   void admit_spares(const SubtreeProgress& progress);
+  /// Copies the spares' reports on their Fitness to the epoch's state. Call once in each heartbeat interval.
+  void update_unfit_nodes();
 
  private:
   struct PendingJoin {

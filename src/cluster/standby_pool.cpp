@@ -9,11 +9,11 @@ void StandbyPool::add_demoted_program(std::unique_ptr<Program> program, Duration
 
 void StandbyPool::advance_demotion() {
   const StandbyEvents events = take_standby_events(*demoted_program_);
-  if (events.ready && !events.has_failed) {
+  if (events.ready && !events.failure) {
     // It has stopped inside a call, which must end before it can arrive at a checkpoint.
     add_stopped_program(std::move(demoted_program_), events.ready->position + 1);
     fill_follower();
-  } else if (events.has_failed || clock_.get_time() >= demotion_deadline_) {
+  } else if (events.failure || clock_.get_time() >= demotion_deadline_) {
     demoted_program_.reset();
   }
 }

@@ -34,6 +34,7 @@ class StandbyPool {
   /// Call once in each heartbeat interval.
   void handle_tick();
   [[nodiscard]] StandbyState get_state() const { return follower_.get_state(); }
+  [[nodiscard]] const std::string& get_failure_cause() const { return follower_.get_failure_cause(); }
 
  private:
   /// The reserve becomes the follower if there is none.

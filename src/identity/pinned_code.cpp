@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
 #include <random>
 #include <thread>
@@ -23,6 +24,7 @@ using namespace std::chrono_literals;
 constexpr const char* audit_library_name = "libreprise-audit.so";
 constexpr const char* first_code_name = "components";
 constexpr const char* temporary_extension = ".pinning";
+constexpr const char* hash_extension = ".pinned-hash";
 /// Checkpoints need the space more.
 constexpr std::uint64_t reserved_disk_bytes = std::uint64_t{256} << 20;
 constexpr auto copy_timeout = 5s;
@@ -57,6 +59,38 @@ void create_once(const Path& target, const std::function<void(const Path&)>& wri
   remove(temporary_path, error);
 }
 
+Path get_hash_path(const Path& copy) { return copy.string() + hash_extension; }
+
+std::string format_file_hash(const Path& path) { return fmt::format("{:016x}", hash_file(path).value_or(0)); }
+
+/// Removes the copies that differ from their hashes. The original is then loaded, and refused if it has changed.
+void remove_damaged_copies(const std::vector<Path>& copies) {
+  for (const Path& copy : copies) {
+    std::string hash;
+    std::ifstream(get_hash_path(copy)) >> hash;
+    std::error_code error;
+    if (is_symlink(copy, error) || hash == format_file_hash(copy)) continue;
+    remove(copy, error);
+    remove(get_hash_path(copy), error);
+  }
+}
+
+/// Includes the aliases and the audit library.
+std::vector<Path> list_copies(const Path& directory) {
+  std::vector<Path> copies;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const Path& path = entry->path();
+    if (path.extension() == temporary_extension) {
+      entry.disable_recursion_pending();
+    } else if (entry->is_regular_file(error) && path.extension() != hash_extension &&
+               path != directory / first_code_name) {
+      copies.push_back(path);
+    }
+  }
+  return copies;
+}
+
 void copy_once(const Path& source, const Path& target) {
   std::error_code error;
   create_parent_directories(target);
@@ -75,7 +109,11 @@ void copy_once(const Path& source, const Path& target) {
       copy_file(source, path);
       last_write_time(path, modification_time);
       sync_file(get_system_disk(), path);
-      if (last_write_time(source) != modification_time) remove(path);
+      if (last_write_time(source) != modification_time) return void(remove(path));
+      create_once(get_hash_path(target), [&](const Path& hash_path) {
+        write_file(get_system_disk(), hash_path, format_file_hash(path));
+        sync_file(get_system_disk(), hash_path);
+      });
     });
   }
   remove(marker, error);
@@ -147,17 +185,17 @@ PinnedCommand plan_pinned_command(const Path& directory, const Path& executable)
   PinnedCommand command;
   std::error_code error;
   const Path executable_copy = get_copy_path(directory, absolute(executable));
-  for (fs::recursive_directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    const Path& copy = entry->path();
-    if (copy.extension() == temporary_extension) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_regular_file(error) && copy != directory / audit_library_name &&
-               copy != directory / first_code_name) {
-      const std::string original = get_original_path(directory, copy);
-      if (is_unchanged(original, copy)) continue;
-      command.changed_paths.push_back(original);
-      if (equivalent(copy, executable_copy, error)) command.executable = executable_copy;
-    }
+  const auto is_changed = [&](const Path& copy) {
+    return copy != directory / audit_library_name && !is_unchanged(get_original_path(directory, copy), copy);
+  };
+  // Once one original has changed, the program loads all copies.
+  const std::vector<Path> copies = list_copies(directory);
+  if (std::ranges::none_of(copies, is_changed)) return command;
+  remove_damaged_copies(copies);
+  for (const Path& copy : copies) {
+    if (!exists(copy, error) || !is_changed(copy)) continue;
+    command.changed_paths.push_back(get_original_path(directory, copy));
+    if (equivalent(copy, executable_copy, error)) command.executable = executable_copy;
   }
   if (!command.changed_paths.empty() && exists(directory / audit_library_name, error)) {
     Path library = directory / audit_library_name;

@@ -42,6 +42,7 @@ struct PinnedCommand {
   std::vector<std::string> variables;  ///< NAME=VALUE.
   Descriptor audit_library;            ///< `variables` may name it, so it must stay open while the program runs.
 };
+/// Removes the copies that it would need but finds damaged.
 PinnedCommand plan_pinned_command(const Path& directory, const Path& executable);
 
 }  // namespace reprise

@@ -43,7 +43,7 @@ constexpr Duration interrupt_timeout = std::chrono::seconds(5);
 
 struct {
   std::mutex mutex;
-  std::optional<MembershipRequest> request;
+  std::deque<MembershipRequest> requests;
 } pending_request;
 
 void write_exit_marker(const AgentConfig& agent) {
@@ -178,7 +178,10 @@ class SystemHost final : public Host {
 
   std::optional<MembershipRequest> take_membership_request() override {
     const std::scoped_lock lock(pending_request.mutex);
-    return std::exchange(pending_request.request, std::nullopt);
+    if (pending_request.requests.empty()) return std::nullopt;
+    MembershipRequest request = std::move(pending_request.requests.front());
+    pending_request.requests.pop_front();
+    return request;
   }
 
   void set_added_nodes(const std::vector<Address>& added_nodes) override {
@@ -317,7 +320,7 @@ void wait_for_program_files(const AgentConfig& agent, SystemHost& host, Outcome&
 
 void submit_membership_request(MembershipRequest request) {
   const std::scoped_lock lock(pending_request.mutex);
-  pending_request.request = std::move(request);
+  pending_request.requests.push_back(std::move(request));
 }
 
 Descriptor block_signals(std::initializer_list<int> signal_numbers) {
