@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(reprise VERSION 0.7.0 LANGUAGES C CXX)
+project(reprise VERSION 0.8.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -68,6 +68,7 @@ set(reprise_directories platform encoding identity files network checkpoint hist
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
 add_library(reprise_objects OBJECT ${reprise_sources})
+set_source_files_properties(src/platform/version.cpp PROPERTIES COMPILE_DEFINITIONS REPRISE_VERSION="${PROJECT_VERSION}")
 target_compile_options(reprise_objects PRIVATE -fno-semantic-interposition)
 target_include_directories(reprise_objects SYSTEM PRIVATE ${SCOTCH_INCLUDE_DIRECTORY})
 target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::compressors ${SCOTCH_LIBRARY}

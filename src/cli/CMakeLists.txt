@@ -4,7 +4,6 @@ list(REMOVE_ITEM cli_sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
 add_library(reprise_commands STATIC ${cli_sources})
 add_executable(reprise_cli main.cpp)
 set_target_properties(reprise_cli PROPERTIES OUTPUT_NAME reprise)
-target_compile_definitions(reprise_commands PUBLIC REPRISE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(reprise_commands PUBLIC reprise_cluster_system reprise_explain CLI11::CLI11)
 target_link_libraries(reprise_cli PRIVATE reprise_commands)
 

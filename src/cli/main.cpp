@@ -14,6 +14,7 @@
 #include "cli/usage_error.hpp"
 #include "cluster/system/end_notifier_process.hpp"
 #include "execution/worker_thread.hpp"
+#include "platform/version.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -315,7 +316,7 @@ int run_command_line(int argument_count, char** arguments) {
   if (argument_count == 4 && std::string_view(arguments[1]) == "collect-agent")
     return run_collect_agent(arguments[2], arguments[3]);
   CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");
-  app.set_version_flag("--version", "reprise " REPRISE_VERSION);
+  app.set_version_flag("--version", "reprise " + get_version());
   app.require_subcommand(1);
   int exit_status = 0;
   add_run_command(app, exit_status);

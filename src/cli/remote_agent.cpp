@@ -66,8 +66,8 @@ void check_node_directories(const SetupRequest& request) {
 }
 
 SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& reservations) {
-  if (request.version != REPRISE_VERSION) {
-    throw std::invalid_argument("that host has reprise " REPRISE_VERSION ", but the launcher is " + request.version);
+  if (request.version != get_version()) {
+    throw std::invalid_argument("that host has reprise " + get_version() + ", but the launcher is " + request.version);
   }
   for (const std::string& variable : request.environment) {
     const std::size_t separator = variable.find('=');

@@ -11,6 +11,7 @@
 
 #include "cli/batch_job.hpp"
 #include "encoding/serialization.hpp"
+#include "platform/version.hpp"
 
 namespace reprise::cli {
 
@@ -24,7 +25,7 @@ inline constexpr std::string_view heartbeat_command = "heartbeat\n";
 inline constexpr std::chrono::seconds launcher_timeout{15};
 
 struct SetupRequest {
-  std::string version = REPRISE_VERSION;
+  std::string version = get_version();
   std::string working_directory;
   std::vector<std::string> environment;  ///< NAME=VALUE.
   std::string host;                      ///< The name or address that the other nodes use, unless `interface` is set.

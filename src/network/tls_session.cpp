@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "network/openssl_error.hpp"
+#include "platform/version.hpp"
 
 namespace reprise {
 namespace {
@@ -18,10 +19,10 @@ constexpr std::size_t max_handshake_bytes = 4096;
 /// The record header, a node index, the content type and the authentication tag.
 constexpr std::size_t confirmation_record_bytes = 5 + sizeof(std::uint32_t) + 1 + 16;
 
-/// Writes the pre-shared key to `key`, and returns its size or 0. The label starts with the version of the protocols.
+/// Writes the pre-shared key to `key`, and returns its size or 0.
 unsigned derive_key(const Credentials& credentials, unsigned char* key) {
-  const std::string label = fmt::format("reprise3 {},{},{}{}", credentials.epoch, credentials.run_id.size(),
-                                        credentials.run_id, credentials.purpose);
+  const std::string label = fmt::format("reprise {} {},{},{}{}", get_version(), credentials.epoch,
+                                        credentials.run_id.size(), credentials.run_id, credentials.purpose);
   unsigned size = 0;
   HMAC(EVP_sha256(), credentials.secret.data(), static_cast<int>(credentials.secret.size()),
        reinterpret_cast<const unsigned char*>(label.data()), label.size(), key, &size);

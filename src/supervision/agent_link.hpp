@@ -11,6 +11,7 @@
 
 #include "checkpoint/storage.hpp"
 #include "identity/code_file.hpp"
+#include "platform/version.hpp"
 #include "stream/node_context.hpp"
 
 namespace reprise {
@@ -71,7 +72,8 @@ struct ProgramConfig {
   // These describe standard output at the checkpoint, and are set only for rank 0.
   FilteredOutput checkpoint_filter{};
   bool has_earlier_lines = false;
-  std::uint64_t first_epoch = 1;  ///< See RunHistory::first_epoch. It is not sent to the program.
+  std::uint64_t first_epoch = 1;        ///< See RunHistory::first_epoch. It is not sent to the program.
+  std::string version = get_version();  ///< The agent's.
 };
 
 /// The messages from the agent to a program with a rank.
@@ -83,6 +85,9 @@ struct ProgramCommand {
   bool is_demoted = false;  ///< See Supervisor::is_demoted.
   bool operator==(const ProgramCommand&) const = default;
 };
+
+/// What a program's process sends to its agent before any ProgramMessage.
+inline std::string format_version_line() { return "reprise " + get_version() + '\n'; }
 
 using AgentMessage = std::variant<ProgramConfig, ProgramCommand>;
 

@@ -26,7 +26,7 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain,
                                    required_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, version, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, agent_count, is_sharing_verified, is_shared_memory_enabled,
                                    is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
                                    checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,

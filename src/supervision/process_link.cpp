@@ -301,12 +301,29 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::_Exit(1);
   }
 
+  /// Exits if the agent has another version of Reprise, which may not understand a ProgramFailure.
+  static AgentMessage decode_agent_message(std::string_view line) {
+    std::string agent_version;
+    try {
+      auto message = deserialize_line<AgentMessage>(line);
+      const auto* config = std::get_if<ProgramConfig>(&message);
+      if (config == nullptr || config->version == get_version()) return message;
+      agent_version = config->version;
+    } catch (const nlohmann::json::exception&) {
+      agent_version = "another version";
+    }
+    write_all(STDERR_FILENO, fmt::format("reprise: the program uses Reprise {}, but the `reprise` command is {}; build "
+                                         "the program with that installation\n",
+                                         get_version(), agent_version));
+    std::_Exit(1);
+  }
+
   /// Returns after a ProgramConfig.
   void read_commands(const std::function<void(const ProgramCommand&)>& handle_command) {
     while (true) {
       const auto line = reader_.read_line();
       if (!line) std::_Exit(1);  // The agent has died.
-      auto message = deserialize_line<AgentMessage>(*line);
+      AgentMessage message = decode_agent_message(*line);
       if (auto* config = std::get_if<ProgramConfig>(&message)) {
         config_ = std::move(*config);
         return;
@@ -341,6 +358,7 @@ NodeContext join_run(const std::string& socket_name) {
   // The identity's thread keeps the link, whose destructor would wait for the agent, until the process ends.
   const auto link = std::make_shared<ProcessAgentLink>();
   const ProgramConfig config = link->wait_for_config();
+  write_all(link_descriptor, format_version_line());
   std::error_code ignored;
   const auto output_status = std::filesystem::status("/proc/self/fd/1", ignored);
   if (is_regular_file(output_status) ? wait_for_file_follower(config.command_pid)

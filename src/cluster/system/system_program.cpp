@@ -181,6 +181,17 @@ class SystemProgram final : public Program {
 
   void parse_messages(StreamReaders& readers) {
     while (const auto line = readers[link_stream].take_line()) {
+      // The messages of another version may have another meaning.
+      if (*line == format_version_line()) {
+        has_own_version_ = true;
+        continue;
+      }
+      if (!has_own_version_) {
+        push_event(ProgramMessage(
+            ProgramFailure{"the program uses another version of Reprise than the `reprise` command, which is " +
+                           get_version() + "; build the program with that installation"}));
+        continue;
+      }
       auto message = decode_line<ProgramMessage>(*line);
       if (auto* code = std::get_if<UnleasedCode>(&message)) {
         unleased_files_ = std::move(code->files);
@@ -287,6 +298,7 @@ class SystemProgram final : public Program {
   StreamEnds streams_;
   std::unique_ptr<CommandSupervisor> command_;
   std::vector<CodeFile> unleased_files_;
+  bool has_own_version_ = false;  ///< The program has sent format_version_line(). Only the reader thread uses it.
   OutputTracker recent_output_{std::nullopt};
   bool is_code_overwritten_ = false;
   bool is_output_withheld_ = false;

@@ -1,0 +1,7 @@
+#include "platform/version.hpp"
+
+namespace reprise {
+
+std::string get_version() { return REPRISE_VERSION; }
+
+}  // namespace reprise
