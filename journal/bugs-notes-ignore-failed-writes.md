@@ -12,6 +12,6 @@ Case: disks-note-without-inode-stops-run. Found by a model that reviewed the des
 | Wait for space | A request is retried from its start, but the notes are written in the middle of changes to the view. Waiting in place blocks the agent's checkpoints |
 | Stop the run, or make the node a spare if only its disk is full | Chosen |
 
-Notes whose absence costs only time or space, or causes a refusal, use `try_write_note`: hashes, the token, directory times and the mark that keeps a journal. An I/O error while a note is read stops the run too.
+Notes whose absence costs only time or space, or causes a refusal, use `try_write_note`: hashes, the token, directory times and the mark that keeps a journal. The history of an output's path is as strict as a note, since a branch or a resume would take an unrecorded output for the user's file. An I/O error while a note is read stops the run too.
 
 **Cost.** A run that only reads inputs in tasks needs one inode for each of their directories.

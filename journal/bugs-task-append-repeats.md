@@ -12,6 +12,9 @@ Cases: admin-undeclared-task-write-repeats, appends-fortran-task-stops-repeat, a
 
 A task that truncates, replaces or removes the file clears the record, and so does an empty or missing file, which is the remedy in the message.
 
-**Cost.** A `rename` for each task that appends, and a directory in the journal for each such file.
+A descriptor that stays open across tasks is reported at each task's first write (appends-kept-stream-repeats, appends-kept-stream-truncates). A new process opens it again, and with `"w"` would lose
+the rows before the checkpoint, so that truncation stops the run too. A Fortran unit is reported when its buffer is written.
 
-**What remains.** A descriptor that stays open across tasks is recorded only at its `open`. Changes in place, such as a counter in a file, look like a rewrite. On separate disks, the rows of a lost machine stay there.
+**Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file.
+
+**What remains.** Changes in place, such as a counter in a file, look like a rewrite. On separate disks, the rows of a lost machine stay there.

@@ -6,6 +6,8 @@ Case: admin-full-disk-drops-wide-character-lines. Found by a model acting as a t
 
 **Cause.** The C library's internal writes cannot be interposed, so each stream function needs a wrapper that reports a failed write to a private copy. These had none.
 
-**Fix.** Wrappers for the wide-character functions, `putw` and the `warn` family. `err` and `error` write to standard error, whose error flag is checked when the process exits.
+**Fix.** Wrappers for the wide-character functions. `warn`, `err` and `error` write to standard error, whose error flag is checked at the end of a fast-forward and when a process exits.
+
+**A failed first version** (access-library-warn-is-replaced, found by a model acting as a tester) wrapped `warn` too. That replaced the function of this name in a library of the program, since the preloaded library precedes it.
 
 **Cost.** That of the other stream functions.

@@ -121,6 +121,8 @@ enum class Operation : std::uint8_t {
   check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
+  /// A task writes to `directories[0]`, which the task at the position `value` has opened or last written to.
+  report_later_task,
   /// Precedes a change of the attributes of `directories[0]`, or of its content if `flags` is 1.
   prepare_write,
   // See TaskReads.
@@ -253,6 +255,7 @@ struct ReplyHeader {
   std::uint64_t value = 0;
   ReplacedFile replaced_file{};
   FileStatus status{};
+  bool is_task_file = false;  ///< A task writes to a file of the view that is no output.
 };
 
 struct ReceivedReply : ReplyHeader {

@@ -269,6 +269,8 @@ void expect_input_records(std::string_view records, std::uint64_t position, bool
 
 void start_execution() {
   if (get_interface() == nullptr) return;
+  // Functions such as warn() do not report a failed write to a private copy.
+  if (std::ferror(stderr) != 0) call_server({Operation::report_failed_write, {}, {STDERR_FILENO}, ENOSPC});
   // Each entry is a descriptor whose file was copied to another file system, and the new path with its NUL.
   const std::string entries = read_bytes(call_server({Operation::start_execution, {.can_wait = true}}).file);
   std::vector<std::pair<int, std::string>> files;

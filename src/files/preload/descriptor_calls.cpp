@@ -18,6 +18,7 @@
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
+#include "files/preload/kept_descriptors.hpp"
 
 namespace reprise::files {
 namespace {
@@ -37,6 +38,7 @@ bool update_deferred_descriptor(Operation operation, int descriptor, int extra_f
   follow_replacements();
   if (!redirect_descriptor(descriptor, reply.descriptor)) return false;
   register_descriptor(descriptor, reply);
+  watch_later_tasks(descriptor, reply);
   return true;
 }
 

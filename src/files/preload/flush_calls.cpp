@@ -13,7 +13,8 @@ auto call_flushing(Function function, FILE* stream, Arguments... arguments) {
   return write_stream(stream, 0, [&] { return function(stream, arguments...); });
 }
 
-/// exit() flushes the streams after the destructors. err() and error() write to stderr without a wrapper.
+/// exit() flushes the streams after the destructors. warn(), err() and error() write to stderr, and have no wrapper,
+/// which would replace a function of that name in the program's libraries.
 [[gnu::destructor]] void flush_at_exit() {
   flush_file_streams();
   if (ferror(stderr) != 0) report_short_write(stderr->_fileno);

@@ -10,6 +10,7 @@
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/shared_files.hpp"
+#include "files/preload/kept_descriptors.hpp"
 
 using namespace reprise::files;
 
@@ -22,6 +23,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   if ((flags & O_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   watch_task_writes(descriptor, !is_in_task());
+  watch_later_tasks(descriptor, reply);
   register_descriptor(descriptor, reply, caller_address);
   if (caller_address != nullptr) mark_library_file(descriptor, flags, caller_address);
   return descriptor;
@@ -30,6 +32,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
 /// Follows the call for a direct `reply`, and marks an input as the server marks those of the view. Returns
 /// `descriptor`.
 int finish_direct_open(const ServerCall& reply, int descriptor, int flags) {
+  watch_later_tasks(descriptor, reply);
   if (descriptor >= 0 && reply.value != 0)
     const ServerCall confirmation(Operation::confirm_fifo_open, {descriptor}, flags);
   if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;

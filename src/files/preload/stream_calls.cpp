@@ -10,6 +10,7 @@
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/message_count.hpp"
 #include "files/preload/write_reports.hpp"
+#include "files/preload/kept_descriptors.hpp"
 
 using namespace reprise::files;
 
@@ -157,6 +158,7 @@ void reprise::files::watch_task_writes(int descriptor, bool is_watched) {
 
 void reprise::files::report_task_write(int descriptor) {
   count_message(descriptor);
+  report_later_task(descriptor);
   if (get_watched_writes(descriptor) == WatchedWrites::all) check_write(descriptor);
 }
 

@@ -1,6 +1,4 @@
-// The functions that write wide characters, and the others whose writes inside the C library cannot be interposed.
-#include <err.h>
-
+// The functions that write wide characters. Their writes inside the C library cannot be interposed.
 #include <cstdarg>
 #include <cwchar>
 
@@ -17,14 +15,6 @@ Result write_unmeasured(FILE* stream, Arguments... arguments) {
   const auto function = reinterpret_cast<Result (*)(Arguments...)>(NextSymbol<Name>::get_address());
   report_task_write(stream->_fileno);
   return write_stream(stream, unknown_size, [&] { return function(arguments...); });
-}
-
-template <class Function>
-void print_warning(Function function, const char* format, va_list arguments) {
-  write_stream(stderr, unknown_size, [&] {
-    function(format, arguments);
-    return 0;
-  });
 }
 
 }  // namespace
@@ -67,22 +57,6 @@ REPRISE_ALIAS(putwchar_unlocked, putwchar);
 int fputws(const wchar_t* text, FILE* stream) { return write_unmeasured<"fputws", int>(stream, text, stream); }
 int fputws_unlocked(const wchar_t* text, FILE* stream) {
   return write_unmeasured<"fputws_unlocked", int>(stream, text, stream);
-}
-int putw(int word, FILE* stream) { return write_unmeasured<"putw", int>(stream, word, stream); }
-
-void vwarn(const char* format, va_list arguments) { print_warning(REPRISE_NEXT(vwarn), format, arguments); }
-void vwarnx(const char* format, va_list arguments) { print_warning(REPRISE_NEXT(vwarnx), format, arguments); }
-void warn(const char* format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  vwarn(format, arguments);
-  va_end(arguments);
-}
-void warnx(const char* format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  vwarnx(format, arguments);
-  va_end(arguments);
 }
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)

@@ -22,6 +22,9 @@ class DirectoryAttributes {
   void copy_real_rights(const FileState& directory, const std::string& destination);
   /// Gives the real directory `path` the rights of its proxy, if the program has created or changed that.
   void copy_changed_rights(const std::string& path);
+  /// A task or a restoration is about to create `path` for an output. Creates those directories up to it whose rights
+  /// the view knows: originals that a failed writer has removed, and on rank 0 those of a fast-forward.
+  void create_output_directories(const std::string& path);
   /// Call this before an entry of `directory` changes, in the view or by a task.
   void keep_time(const std::string& directory);
   /// Call this before the program changes an attribute of `directory`.

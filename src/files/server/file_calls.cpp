@@ -260,13 +260,25 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
 
 FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const Access& access) {
   FileReply reply = prepare_direct_change(file);
+  reply.is_task_file = !is_direct(file);
+  if (!reply.is_task_file) return reply;
   if ((flags & O_TRUNC) != 0) {
-    task_appends_.forget_appends(file.path);
-  } else if (!is_direct(file) && ((flags & O_APPEND) != 0 || ((flags & O_EXCL) == 0 && !file.exists()))) {
+    task_appends_.prepare_truncation(file.path);
+  } else if ((flags & O_APPEND) != 0 || ((flags & O_EXCL) == 0 && !file.exists())) {
     // A repeat of the task that creates the file finds it, and may then append.
     task_appends_.record_append(file.path, access.caller.position);
   }
   return reply;
+}
+
+bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint64_t previous_position,
+                                  const Access& access) {
+  const std::string path = fs::read_symlink(descriptor_path);
+  if (!overlay_.has_source(path, FileSource::task)) return false;
+  // A write at a given offset is the same in a repeat.
+  if (read_offset(descriptor_path) == read_attributes(path).size)
+    task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
+  return true;
 }
 
 std::string FileCalls::format_descriptor(const std::string& descriptor_path) const {
@@ -695,9 +707,9 @@ FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::opti
   const int intent_flags = offset == file.size ? O_APPEND : offset == 0 ? O_TRUNC : 0;
   flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
-  if (is_task(access))
-    return {.descriptor = open_path(prepare_task_write(file, flags | intent_flags, access).text, flags)};
-  return open_for_writing(file, flags, 0, access);
+  if (!is_task(access)) return open_for_writing(file, flags, 0, access);
+  const FileReply reply = prepare_task_write(file, flags | intent_flags, access);
+  return {.descriptor = open_path(reply.text, flags), .is_task_file = reply.is_task_file};
 }
 
 void FileCalls::check_task_write(const std::string& descriptor_path) {

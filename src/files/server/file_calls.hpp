@@ -15,6 +15,7 @@ struct FileReply {
   std::uint64_t value = 0;
   ReplacedFile replaced_file{};
   FileStatus status{};
+  bool is_task_file = false;
 };
 
 /// Where an `open` goes, unless the path is direct, which the caller opens itself. The first route that applies counts.
@@ -71,6 +72,8 @@ class FileCalls {
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
 
+  /// See Operation::report_later_task. Returns false unless a task has opened that file for writing.
+  bool record_later_task(const std::string& descriptor_path, std::uint64_t previous_position, const Access& access);
   /// See Operation::share_descriptor.
   void add_task_descriptor(const std::string& descriptor_path, const Access& access);
   /// See Operation::report_read_mapping.

@@ -13,7 +13,6 @@
 
 #include "files/server/abandoned_names.hpp"
 #include "files/server/file_backups.hpp"
-#include "files/server/kept_directories.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/writer_notes.hpp"
@@ -54,7 +53,7 @@ ucred read_peer(const Descriptor& connection) {
 }
 
 void send_reply(const Descriptor& connection, FileReply& reply, int error) {
-  ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file, reply.status};
+  ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file, reply.status, reply.is_task_file};
   std::array parts{iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size()}};
   msghdr message{};
   message.msg_iov = parts.data();
@@ -180,6 +179,7 @@ void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
     copies_.restore_inodes();
     outputs_.separate_skipped_outputs();
     if (!has_succeeded || !journal_.is_created()) return;
+    outputs_.separate_renamed_files();
     remove_abandoned_names(view_, editor_.get_real_files(), repeated_epochs_.list_epochs());
     journal_.record_success(final_epoch);
   } else if (has_succeeded && journal_.is_created()) {
@@ -597,6 +597,8 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     case Operation::check_task_write:
       calls_.check_task_write(location);
       return {};
+    case Operation::report_later_task:
+      return {.is_task_file = calls_.record_later_task(location, request.value, access)};
     case Operation::prepare_write:
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
       request.flags != 0 ? reads.add_write(read_file_id(location), position)
@@ -783,8 +785,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::get_point_path:
       return {.text = outputs_.get_point_path(request.value)};
     case Operation::prepare_output_directory:
-      restore_output_directories(view_, request.paths[0]);
       note_output_directories(view_, request.paths[0]);
+      editor_.get_directory_attributes().create_output_directories(request.paths[0]);
       return {};
     case Operation::report_delivered_output:
       output_resolver_.get_requests().finish_request(request.flags != 0);

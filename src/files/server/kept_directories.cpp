@@ -33,13 +33,4 @@ bool restore_directory_rights(FileView& view, const std::string& path, const std
   return true;
 }
 
-void restore_output_directories(FileView& view, const std::string& directory) {
-  if (directory.empty() || read_attributes(directory).exists()) return;
-  restore_output_directories(view, get_parent_path(directory));
-  const KeptVersion* original = view.get_journal().find_version(directory, 0);
-  if (original != nullptr && original->is_directory() && original->is_changed_by_program &&
-      !view.get_overlay().contains(directory) && mkdir(directory.c_str(), S_IRWXU) == 0)
-    restore_directory_rights(view, directory, directory, S_IRWXU);
-}
-
 }  // namespace reprise::files

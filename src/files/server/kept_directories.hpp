@@ -14,8 +14,4 @@ void keep_directory_rights(FileView& view, const FileState& directory);
 bool restore_directory_rights(FileView& view, const std::string& path, const std::string& destination,
                               mode_t added_mode = 0);
 
-/// A task is about to create `directory` for its output. Creates those directories up to it that a failed writer has
-/// removed although this view still has them.
-void restore_output_directories(FileView& view, const std::string& directory);
-
 }  // namespace reprise::files

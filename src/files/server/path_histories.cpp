@@ -49,14 +49,19 @@ void PathHistories::write_history(const std::string& path, const PathHistory& hi
   std::error_code error;
   create_symlink(text, new_link, error);
   if (error) {
-    create_directories(link.parent_path(), error);
     remove(new_link, error);
-    create_symlink(text, new_link, error);
+    create_directories(link.parent_path(), error);
+    if (!error) create_symlink(text, new_link, error);
   }
   // A power loss must not bring the hash of an earlier version back, nor may a full disk keep it.
   if (std::error_code ignored; is_symlink(link, ignored)) view_.get_journal().add_unsynced_path(link.parent_path());
   if (!error) rename(new_link, link, error);
-  if (error) remove(link, error);
+  if (!error) return;
+  std::error_code ignored;
+  remove(link, ignored);
+  if (is_space_error(error.value()))
+    throw FullDiskError(fmt::format("cannot record the output {} in {}: {}", view_.format_path(path),
+                                    link.parent_path().string(), error.message()));
 }
 
 void PathHistories::add_publication(const std::string& path, const std::string& location, Publication publication) {

@@ -11,7 +11,7 @@ namespace reprise::files {
 class FileView;
 
 /// Keeps the PathHistory of each output in the journal, and compares the real files with it. Rank 0 writes them, and
-/// under `--output-location local` any node does. A full disk loses a history, but does not prevent a publication.
+/// under `--output-location local` any node does. A write throws FullDiskError if the disk refuses it.
 class PathHistories {
  public:
   explicit PathHistories(FileView& view) : view_(view) {}

@@ -8,6 +8,15 @@
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
+namespace {
+
+std::string format_remedy() {
+  return fmt::format(
+      "Move the file aside and pass --resume. To avoid this stop, append outside tasks, declare an output file, or name the file in {}",
+      direct_paths_variable);
+}
+
+}  // namespace
 
 std::string TaskAppends::get_directory(const std::string& path) {
   return view_.get_journal().get_note_path(view_.get_note_name("appends", path));
@@ -25,10 +34,8 @@ void TaskAppends::refuse_repeated_append(const std::string& path) {
       continue;
     }
     if (!is_empty && append.position >= role.start_position) {
-      throw Error(fmt::format(
-          "a task appends to {}, which already has what tasks after the checkpoint have appended. Move the file aside "
-          "and pass --resume. To avoid this stop, append outside tasks, declare an output file, or name the file in {}",
-          view_.format_path(path), direct_paths_variable));
+      throw Error(fmt::format("a task appends to {}, which already has what tasks after the checkpoint have appended. {}",
+                              view_.format_path(path), format_remedy()));
     }
     if (is_empty) unlink(fmt::format("{}/{}", directory, name).c_str());
   }
@@ -51,7 +58,32 @@ void TaskAppends::record_append(const std::string& path, std::uint64_t position)
         (symlink("1", format_entry(position).c_str()) != 0 && is_space_error(errno)))
       throw_errno(errno);
   }
-  last_appends_[path] = {epoch, position};
+  last_appends_[path] = {epoch, position, last.epoch == epoch && last.has_kept_descriptor};
+}
+
+void TaskAppends::record_kept_descriptor(const std::string& path, std::uint64_t previous_position,
+                                         std::uint64_t position) {
+  record_append(path, position);
+  if (std::exchange(last_appends_[path].has_kept_descriptor, true)) return;
+  const std::string entry = fmt::format("{}/kept-{}-{}", get_directory(path), view_.get_role().epoch, previous_position);
+  if (symlink("1", entry.c_str()) != 0 && is_space_error(errno)) throw_errno(errno);
+}
+
+void TaskAppends::prepare_truncation(const std::string& path) {
+  const ViewRole& role = view_.get_role();
+  if (role.start_position != 0 && read_attributes(path).size != 0) {
+    for (const auto& [name, kind] : read_directory(get_directory(path))) {
+      LastAppend opening;
+      if (std::sscanf(name.c_str(), "kept-%" SCNu64 "-%" SCNu64, &opening.epoch, &opening.position) != 2 ||
+          opening.epoch >= role.epoch || opening.position >= role.start_position) {
+        continue;
+      }
+      throw Error(fmt::format(
+          "a task truncates {}, which tasks before the checkpoint have kept open and appended to. {}",
+          view_.format_path(path), format_remedy()));
+    }
+  }
+  forget_appends(path);
 }
 
 void TaskAppends::forget_appends(const std::string& path) {

@@ -15,13 +15,19 @@ class TaskAppends {
   /// The task at `position` is about to append to `path`. Throws Error if the file still has what a task after this
   /// epoch's checkpoint has appended in an earlier epoch.
   void record_append(const std::string& path, std::uint64_t position);
-  /// A task is about to truncate, replace or remove `path`.
+  /// The same through a descriptor that the task at `previous_position` has left open.
+  void record_kept_descriptor(const std::string& path, std::uint64_t previous_position, std::uint64_t position);
+  /// A task is about to truncate `path`. Throws Error if such a descriptor precedes this epoch's checkpoint, since the
+  /// task then opens the file only because the new process lacks that descriptor.
+  void prepare_truncation(const std::string& path);
+  /// A task is about to replace or remove `path`.
   void forget_appends(const std::string& path);
 
  private:
   struct LastAppend {
     std::uint64_t epoch = 0;
     std::uint64_t position = 0;
+    bool has_kept_descriptor = false;
   };
 
   std::string get_directory(const std::string& path);

@@ -326,6 +326,25 @@ void TaskOutputs::separate_skipped_outputs() try {
 } catch (const std::runtime_error&) {  // The disk has no space for the copy, and the link has the same content.
 }
 
+void TaskOutputs::separate_renamed_files() try {
+  constexpr std::size_t max_file_count = 256;
+  std::uint64_t remaining_bytes = std::uint64_t{256} << 20;
+  std::multimap<std::uint64_t, std::string> paths_by_size;
+  for (const auto& [path, change] : overlay_.get_entries()) {
+    if (change.first_path.empty() || change.first_path == path) continue;
+    if (const FileAttributes real = read_attributes(path); real.kind == FileKind::regular && real.link_count > 1)
+      paths_by_size.emplace(real.size, path);
+  }
+  std::size_t file_count = 0;
+  for (const auto& [size, path] : paths_by_size) {
+    if (size > remaining_bytes || ++file_count > max_file_count) break;
+    remaining_bytes -= size;
+    editor_.get_real_files().check_epoch();
+    journal_.separate_contents(path);
+  }
+} catch (const std::runtime_error&) {  // As in separate_skipped_outputs().
+}
+
 void TaskOutputs::add_parent_directories(const std::string& path, const OutputDeclaration& output) {
   for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
     const FileState parent = view_.resolve_path(directory, false, internal_access);

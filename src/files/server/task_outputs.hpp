@@ -43,6 +43,8 @@ class TaskOutputs {
   /// For the writer, once all nodes have ended. Replaces the journal's hard links of the files that skipped tasks have
   /// left in place by copies, since compressors refuse a file that has a second link.
   void separate_skipped_outputs();
+  /// The same for the smallest of the files that the program has renamed. Copies of all could double a run's outputs.
+  void separate_renamed_files();
 
  private:
   struct OutputDeclaration {
