@@ -16,9 +16,9 @@
 #include <cstdlib>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_descriptors.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
-#include "files/preload/kept_descriptors.hpp"
 
 namespace reprise::files {
 namespace {

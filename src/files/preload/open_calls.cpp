@@ -8,9 +8,9 @@
 #include <cstdlib>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_descriptors.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/shared_files.hpp"
-#include "files/preload/kept_descriptors.hpp"
 
 using namespace reprise::files;
 

@@ -8,9 +8,9 @@
 #include <fstream>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_descriptors.hpp"
 #include "files/preload/message_count.hpp"
 #include "files/preload/write_reports.hpp"
-#include "files/preload/kept_descriptors.hpp"
 
 using namespace reprise::files;
 

@@ -305,7 +305,7 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
       path, staging_path, {position, role_.epoch},
       publication.kind == PublicationKind::delivered ? std::nullopt : std::optional(publication.hash));
 } catch (const FullDiskError&) {
-  throw;  // Without its history, the output would count as a file of the user.
+  throw;                               // Without its history, the output would count as a file of the user.
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 

@@ -88,10 +88,10 @@ void DirectoryAttributes::copy_changed_rights(const std::string& path) {
 void DirectoryAttributes::create_output_directories(const std::string& path) {
   if (path.empty() || read_attributes(path).exists()) return;
   const KeptVersion* original = journal_.find_version(path, 0);
-  const bool is_removed = !overlay_.contains(path) && original != nullptr && original->is_directory() &&
-                          original->is_changed_by_program;
-  const bool has_proxy = view_.get_role().has_rank_zero && !view_.get_role().is_executing &&
-                         overlay_.contains(path) && private_files_.find_proxy(path) != nullptr;
+  const bool is_removed =
+      !overlay_.contains(path) && original != nullptr && original->is_directory() && original->is_changed_by_program;
+  const bool has_proxy = view_.get_role().has_rank_zero && !view_.get_role().is_executing && overlay_.contains(path) &&
+                         private_files_.find_proxy(path) != nullptr;
   create_output_directories(get_parent_path(path));
   if ((!is_removed && !has_proxy) || mkdir(path.c_str(), S_IRWXU) != 0) return;
   if (has_proxy) return copy_changed_rights(path);
@@ -162,8 +162,8 @@ void DirectoryAttributes::install_directory(const std::string& path) {
   const bool is_new = has_link_above(path) || !read_attributes(path).is_directory();
   // No earlier writer of this machine has created it, so it comes from a restored output or another job.
   const KeptVersion* original = journal_.find_version(path, 0);
-  const bool is_foreign = original != nullptr && original->epoch == view_.get_role().epoch &&
-                          private_files_.find_proxy(path) != nullptr;
+  const bool is_foreign =
+      original != nullptr && original->epoch == view_.get_role().epoch && private_files_.find_proxy(path) != nullptr;
   if (!is_new && !is_foreign && !view_.get_path_notes().has_rights_change(path)) return real_files_.check_epoch();
   const std::string& proxy = get_proxy(view_.resolve_path(path, false, internal_access));
   real_files_.create_directory(path, S_IRWXU);

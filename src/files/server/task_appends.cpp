@@ -12,7 +12,8 @@ namespace {
 
 std::string format_remedy() {
   return fmt::format(
-      "Move the file aside and pass --resume. To avoid this stop, append outside tasks, declare an output file, or name the file in {}",
+      "Move the file aside and pass --resume. To avoid this stop, append outside tasks, declare an output file, or "
+      "name the file in {}",
       direct_paths_variable);
 }
 
@@ -34,8 +35,9 @@ void TaskAppends::refuse_repeated_append(const std::string& path) {
       continue;
     }
     if (!is_empty && append.position >= role.start_position) {
-      throw Error(fmt::format("a task appends to {}, which already has what tasks after the checkpoint have appended. {}",
-                              view_.format_path(path), format_remedy()));
+      throw Error(
+          fmt::format("a task appends to {}, which already has what tasks after the checkpoint have appended. {}",
+                      view_.format_path(path), format_remedy()));
     }
     if (is_empty) unlink(fmt::format("{}/{}", directory, name).c_str());
   }
@@ -65,7 +67,8 @@ void TaskAppends::record_kept_descriptor(const std::string& path, std::uint64_t 
                                          std::uint64_t position) {
   record_append(path, position);
   if (std::exchange(last_appends_[path].has_kept_descriptor, true)) return;
-  const std::string entry = fmt::format("{}/kept-{}-{}", get_directory(path), view_.get_role().epoch, previous_position);
+  const std::string entry =
+      fmt::format("{}/kept-{}-{}", get_directory(path), view_.get_role().epoch, previous_position);
   if (symlink("1", entry.c_str()) != 0 && is_space_error(errno)) throw_errno(errno);
 }
 
@@ -78,9 +81,9 @@ void TaskAppends::prepare_truncation(const std::string& path) {
           opening.epoch >= role.epoch || opening.position >= role.start_position) {
         continue;
       }
-      throw Error(fmt::format(
-          "a task truncates {}, which tasks before the checkpoint have kept open and appended to. {}",
-          view_.format_path(path), format_remedy()));
+      throw Error(
+          fmt::format("a task truncates {}, which tasks before the checkpoint have kept open and appended to. {}",
+                      view_.format_path(path), format_remedy()));
     }
   }
   forget_appends(path);

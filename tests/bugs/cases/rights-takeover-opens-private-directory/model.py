@@ -1,4 +1,4 @@
-"""Protects an output in a private directory, waits for the file in the first argument, and prints the directory's mode."""
+"""Protects an output in a private directory, waits for the file in the first argument, and prints that mode."""
 import os
 import sys
 import time
