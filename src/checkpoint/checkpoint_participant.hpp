@@ -39,8 +39,9 @@ class CheckpointParticipant {
   virtual void update_packs(std::span<const Pack> packs, bool are_others_intact) = 0;
   /// Node 0 only. The next checkpoint verifies the copies of all files.
   virtual void invalidate_copies() = 0;
-  /// Node 0 only. Whether a file before `position` has no copies, although some live machine does not see it.
-  virtual bool has_unreplicated_outputs(ReplicatedStore& store, std::uint64_t position) = 0;
+  /// Node 0 only. Notes in `location` whether a file before `position` has no copies, although some live machine does
+  /// not see it.
+  virtual void check_outputs(ReplicatedStore& store, std::uint64_t position, ManifestLocation& location) = 0;
   /// Node 0 only. Gives copies to such files. It may leave some to the next checkpoints, unless this node is leaving.
   virtual void replicate_outputs(ReplicatedStore& store, std::uint64_t position) = 0;
   /// Node 0 only. Returns Manifest::output_segments for the checkpoint at `position`. `writer` stores the new segments.

@@ -327,7 +327,7 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
   if (replicator_.is_degraded()) return false;
   location.has_diverted_copies = store_.has_diverted_outputs() || store_.has_diverted_copies(manifest.packs) ||
                                  store_.has_diverted_copies(location.packs);
-  location.has_unreplicated_outputs = outputs_.has_unreplicated_outputs(store_, id_.position);
+  outputs_.check_outputs(store_, id_.position, location);
   record.manifest_location = nlohmann::json(location).dump();
   retention_.add_checkpoint(record, manifest);
   own_ids.merge(list_pack_ids(location.packs));

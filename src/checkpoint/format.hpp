@@ -182,10 +182,11 @@ struct ManifestLocation {
   Blob manifest;
   Blob references{};                      ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
   bool has_diverted_copies = false;       ///< See ReplicatedStore::has_diverted_copies(). It includes the output files.
-  bool has_unreplicated_outputs = false;  ///< Some output or history has no copies, and another machine lacks it.
+  bool has_unreplicated_outputs = false;  ///< Only the disk of this commit's node 0 has some output or history.
+  bool has_missing_outputs = false;       ///< Only the disk of an earlier node 0 has one.
   static auto get_fields(auto& self) {
-    return std::tie(self.packs, self.manifest, self.references, self.has_diverted_copies,
-                    self.has_unreplicated_outputs);
+    return std::tie(self.packs, self.manifest, self.references, self.has_diverted_copies, self.has_unreplicated_outputs,
+                    self.has_missing_outputs);
   }
 };
 

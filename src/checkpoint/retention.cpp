@@ -98,8 +98,10 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(
     const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs) {
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
-  // A longer run may not match a final checkpoint, so that does not count.
-  std::uint32_t count = is_final(id.kind) ? 0 : 1;
+  // A longer run may not match a final checkpoint, so that does not count. A named one does only if the user has asked
+  // for none but the newest.
+  const auto is_counted = [this](const CheckpointId& other) { return other.name.empty() || kept_count_ == 1; };
+  std::uint32_t count = !is_final(id.kind) && is_counted(id) ? 1 : 0;
   std::vector<CheckpointId> ids;
   std::set<PackId> pack_ids;
   const std::set<std::size_t> fallbacks = find_fallbacks(id);
@@ -108,7 +110,7 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(
     const bool is_fallback = fallbacks.contains(index++);
     // After a resume from an older checkpoint, the later ones stay until the run has made up for them.
     const bool is_ahead = entry.id.position > id.position;
-    const bool is_recent = !is_ahead && ++count <= kept_count_;
+    const bool is_recent = !is_ahead && is_counted(entry.id) && ++count <= kept_count_;
     if (entry.id.name.empty() ? !is_ahead && !is_recent && !is_fallback : entry.id.name == id.name) continue;
     ids.push_back(entry.id);
     manifest.retained.push_back(entry.content);

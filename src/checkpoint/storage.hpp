@@ -100,6 +100,8 @@ struct StorageClientOptions {
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   std::uint32_t agent_count = 0;     ///< All nodes of the run, spares and failed ones included.
   bool is_sharing_verified = false;  ///< An earlier epoch has reported Sharing::verified, and none Sharing::refuted.
+  /// Node 0's disk has had all outputs before this position, so one that it lacks has been removed.
+  std::uint64_t held_output_position = 0;
   bool is_directory_shared = false;
   /// In the node's directory, and emptied at start-up. Holds tiles and output files until they are replicated.
   Path staging_directory;

@@ -40,6 +40,7 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
   auto* resume_from =
       command
           .add_option("--resume-from", options.resume_name, "Continue from this checkpoint; see reprise checkpoints")
+          ->check([](const std::string& name) { return name.empty() ? "the checkpoint's name is empty" : ""; })
           ->each([&options](const std::string&) { options.is_resume = true; });
   command
       .add_flag("--or-start-over", options.may_start_over,

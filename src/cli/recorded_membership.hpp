@@ -20,9 +20,10 @@ struct RecordedMembership {
   std::uint64_t task_count = 0;    ///< Of that checkpoint.
   std::uint32_t active_count = 0;  ///< The first so many members had a rank, in this order.
   std::vector<NodeId> nodes;
-  std::vector<std::string> hosts;  ///< One for each of `nodes`.
+  std::vector<std::string> hosts;      ///< One for each of `nodes`.
+  std::vector<std::string> run_ids{};  ///< See cluster::RunStatus. An `--overwrite` on other hosts replaces them too.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordedMembership, epoch, task_count, active_count, nodes, hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordedMembership, epoch, task_count, active_count, nodes, hosts, run_ids)
 
 /// Returns nothing unless the status.json in `status_directory` is that of a run with a checkpoint.
 std::optional<RecordedMembership> read_recorded_membership(const Path& status_directory);

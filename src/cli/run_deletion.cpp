@@ -10,6 +10,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "cli/collected_files.hpp"
 #include "cli/node_join.hpp"
+#include "cli/recorded_membership.hpp"
 #include "cli/run_directory.hpp"
 #include "files/server/version_journal.hpp"
 #include "output/temporary_directories.hpp"
@@ -95,8 +96,10 @@ bool is_overwritten(const cluster::AgentConfig& agent, const cluster::RunHistory
 
 void delete_earlier_run(RunOptions& options) {
   const Path run_directory = options.run_directory;
-  for (const NodeId id : list_node_directories(run_directory)) {
-    const std::string run_id = read_state(get_node_directory(run_directory, id)).run.run_id;
+  std::vector<std::string> run_ids = read_recorded_membership(run_directory).value_or(RecordedMembership{}).run_ids;
+  for (const NodeId id : list_node_directories(run_directory))
+    run_ids.insert(run_ids.begin(), read_state(get_node_directory(run_directory, id)).run.run_id);
+  for (const std::string& run_id : run_ids) {
     if (!run_id.empty() && std::ranges::count(options.overwritten_run_ids, run_id) == 0)
       options.overwritten_run_ids.push_back(run_id);
   }

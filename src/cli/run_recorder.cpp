@@ -134,6 +134,7 @@ void RunRecorder::record_membership() {
                  static_cast<std::uint32_t>(status_.active_nodes.size()),
                  status_.active_nodes,
                  {}};
+  membership_->run_ids = status_.run_ids;
   const std::set<NodeId> drained_nodes(status_.drained_nodes.begin(), status_.drained_nodes.end());
   std::ranges::copy_if(status_.spares, std::back_inserter(membership_->nodes),
                        [&](NodeId id) { return !drained_nodes.contains(id); });

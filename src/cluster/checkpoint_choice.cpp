@@ -1,6 +1,5 @@
 #include "cluster/checkpoint_choice.hpp"
 
-#include "checkpoint/format.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::cluster {
@@ -33,10 +32,6 @@ OutputPosition find_output(const OutputTable& outputs, const CheckpointId& id, c
 }
 
 }  // namespace
-
-bool Checkpoint::has_unreplicated_outputs() const {
-  return storage::get_manifest_location(get_record()).has_unreplicated_outputs;
-}
 
 bool is_checkpoint_choosable(const EpochState& state) {
   return state.checkpoint && state.checkpoint->get_record().epoch < state.history.first_epoch;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/format.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/codec.hpp"
@@ -30,6 +31,9 @@ bool CheckpointCommitter::is_committing_selection() const {
 void CheckpointCommitter::begin_commit(const OutputPosition& output) {
   next_checkpoint_ = create_checkpoint(state_.checkpoint, std::exchange(requested_record_, {}), output);
   next_checkpoint_->lineage = {state_.epoch, state_.history.commands};
+  const storage::ManifestLocation location = storage::get_manifest_location(next_checkpoint_->get_record());
+  next_checkpoint_->has_unreplicated_outputs = location.has_unreplicated_outputs;
+  next_checkpoint_->has_missing_outputs = location.has_missing_outputs;
 }
 
 void CheckpointCommitter::distribute_checkpoint() {
@@ -39,6 +43,11 @@ void CheckpointCommitter::distribute_checkpoint() {
   ++state.sequence;
   state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
   state.is_acknowledged = false;
+  if (!state.checkpoint->has_missing_outputs) {
+    node_.state.output_epoch = node_.coordinator_epoch = state.history.output_epoch = state.epoch;
+    state.history.output_position = state.checkpoint->get_record().id.position;
+    state.history.output_host = node_.config.get_node(node_.config.id).host;
+  }
   member_.apply_state(std::move(state));
 }
 

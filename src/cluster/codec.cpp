@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, host
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, incarnation, is_drain, run_time, is_released, is_replaced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredMembership, run_id, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index,
-                                                membership)
+                                                membership, has_unreplicated_outputs, has_missing_outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
@@ -31,13 +31,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
     command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash, argument_hash,
     checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count,
-    directory_hashes, former_coordinators)
+    directory_hashes, former_coordinators, output_epoch, output_position, output_host, interrupted_selection)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,
-                                                command_end, command_hash, are_outputs_local)
+                                                command_end, command_hash, are_outputs_local, output_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
@@ -66,7 +66,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored,
                                    are_copies_leaving, missing_copy_message, is_membership_committed,
-                                   is_placement_outdated)
+                                   is_placement_outdated, output_holder, are_standbys_outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
@@ -75,7 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, 
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
                                    is_all_standing_by, standby_state, unfitness, is_shared_state_visible, sharing,
-                                   directory_hash, saved_membership_count)
+                                   directory_hash, is_output_holder, saved_membership_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -94,7 +94,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_mac
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
                                    removed_nodes, leaving_nodes, drained_nodes, unfit_nodes, is_membership_settled,
-                                   has_own_checkpoint)
+                                   has_own_checkpoint, run_ids)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExpectedCheckpoint, epoch, task_count, omitted_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, expected_checkpoint, may_start_over, id, nodes, added_nodes,

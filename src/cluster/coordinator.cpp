@@ -132,7 +132,7 @@ void Coordinator::evacuate_overdue_nodes(const SubtreeProgress& progress) {
   const Duration timeout =
       may_lose_copies(list_terminating_nodes(progress).size()) ? last_copy_handover_timeout : drain_timeout;
   const bool is_replicating_outputs =
-      is_sharing_outdated_ || (state_.checkpoint && state_.checkpoint->has_unreplicated_outputs());
+      is_sharing_outdated_ || (state_.checkpoint && state_.checkpoint->has_unreplicated_outputs);
   const std::vector<MemberState> states = member_.list_states();
   for (const auto& [node, departure] : state_.history.departures) {
     if (states.at(node) != MemberState::handing_over || departure.is_drain ||
@@ -143,6 +143,25 @@ void Coordinator::evacuate_overdue_nodes(const SubtreeProgress& progress) {
                         fmt::format("{} has received SIGTERM, and the checkpoint for its handover has taken over {} s",
                                     node_.describe(node), timeout / std::chrono::seconds(1)));
   }
+}
+
+void Coordinator::advance_membership() {
+  update_output_holder();
+  changer_.advance(!program_.get_node_report().is_finishing);
+}
+
+void Coordinator::update_output_holder() {
+  std::optional<Member> holder;
+  for (const Member& spare : state_.spares) {
+    if (member_.get_children().at(spare.node).subtree.progress.is_output_holder &&
+        !state_.history.is_excluded(spare.node))
+      holder = spare;
+  }
+  if (holder && !(state_.checkpoint && state_.checkpoint->has_missing_outputs)) holder.reset();
+  if (holder == state_.output_holder) return;
+  EpochState state = state_;
+  state.output_holder = holder;
+  member_.apply_state(std::move(state));
 }
 
 void Coordinator::update_placement_state() {
@@ -231,6 +250,8 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
   const std::vector<Member>& active_nodes = member_.get_active_nodes();
   const std::size_t target_count = state_.history.get_target_active_count(node_.config);
   std::vector<Member> spares = list_available_spares(state_);
+  if (state_.output_holder && !state_.checkpoint->has_unreplicated_outputs)
+    return node_.describe(state_.output_holder->node) + " takes rank 0, since only its disk has some output files";
   const auto is_leaving = std::bind_front(&RunHistory::is_leaving, &state_.history);
   if (const auto leaving = std::ranges::find_if(active_nodes, is_leaving); leaving != active_nodes.end()) {
     if (spares.empty() && std::ranges::all_of(active_nodes, is_leaving)) return std::nullopt;
@@ -340,6 +361,12 @@ void Coordinator::check_end(const SubtreeState& total) {
   // Output waits for the first acknowledgement. A resume prints again what a stop before it has left.
   const bool may_drop_output = outcome->is_stopped && is_recovering_ && state_.sequence == 1 && !state_.is_acknowledged;
   if (!output_.flush(outcome->exit_status == 0) && !may_drop_output) return announce_restore();
+  if (state_.sequence > 1 && state_.checkpoint->has_missing_outputs) {
+    const std::string& host = state_.history.output_host;
+    const bool is_host_known = !host.empty() && host != node_.config.get_node(node_.config.id).host;
+    node_.log(fmt::format("warning: some earlier output files have no copies, and are only on {}; {} has the others",
+                          is_host_known ? host : "the machine of an earlier rank 0", node_.describe(node_.config.id)));
+  }
   outcome->report = total.report;
   const NodeReport& report = program_.get_node_report();
   node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress});

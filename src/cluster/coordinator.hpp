@@ -45,7 +45,7 @@ class Coordinator final : public RootObserver {
   void request_handover(bool has_progressed);
   /// Whether the user has asked for more active nodes, and a spare is to become one.
   [[nodiscard]] bool is_growth_requested() const;
-  void advance_membership() { changer_.advance(!program_.get_node_report().is_finishing); }
+  void advance_membership();
   /// Starts the drain of the nodes that have received SIGTERM, and requests the checkpoints that drains wait for.
   void advance_drains(const SubtreeProgress& progress);
   /// Tells a few nodes outside the epoch where the run is, since all the nodes that they know of may be gone.
@@ -61,6 +61,8 @@ class Coordinator final : public RootObserver {
   /// Ends the epoch if a terminated node has kept its rank for too long.
   void evacuate_overdue_nodes(const SubtreeProgress& progress);
   void update_placement_state();
+  /// Sets EpochState::output_holder.
+  void update_output_holder();
   void check_end(const SubtreeState& total);
 
   Node& node_;

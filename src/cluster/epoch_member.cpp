@@ -196,9 +196,8 @@ void EpochMember::apply_state(EpochState state) {
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
     const CommitRecord record = state_.checkpoint->get_record();
     acknowledged_position_ = get_chosen_record(state_).id.position;
-    const auto location = state_.sequence > 1 ? storage::get_manifest_location(record) : storage::ManifestLocation{};
-    has_diverted_copies_ = location.has_diverted_copies;
-    has_unreplicated_outputs_ = location.has_unreplicated_outputs;
+    has_diverted_copies_ = state_.sequence > 1 && storage::get_manifest_location(record).has_diverted_copies;
+    has_unreplicated_outputs_ = state_.checkpoint->has_unreplicated_outputs;
     node_.storage_server->collect_garbage(record);
     update_standbys(record);
   }
@@ -410,6 +409,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
     total.progress.standby_state = get_standby_state();
     total.progress.unfitness = node_.fitness.cause;
     total.progress.is_shared_state_visible = is_shared_state_visible_;
+    total.progress.is_output_holder = node_.is_output_holder(state_.history);
     total.progress.directory_hash = node_.hash_directories();
   }
   total.heartbeat_delay = node_.timeout.get_own_delay();
@@ -506,6 +506,8 @@ RunStatus EpochMember::create_status() const {
     status.message = state_.missing_copy_message;
   }
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
+  status.run_ids = state_.history.overwritten_run_ids;
+  status.run_ids.insert(status.run_ids.begin(), state_.history.run_id);
   status.has_own_checkpoint = get_acknowledged_sequence() > 1;
   status.active_nodes = get_node_ids(start_.active_nodes);
   status.pids.resize(status.active_nodes.size());

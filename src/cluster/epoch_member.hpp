@@ -154,7 +154,7 @@ class EpochMember {
   /// epoch's.
   std::uint64_t placed_sequence_ = 2;
   bool has_diverted_copies_ = false;       ///< That of the last acknowledged storage::ManifestLocation.
-  bool has_unreplicated_outputs_ = false;  ///< The same.
+  bool has_unreplicated_outputs_ = false;  ///< That of the last acknowledged Checkpoint.
   bool is_end_relayed_ = false;
   bool is_line_count_holder_ = false;
   std::optional<bool> is_shared_state_visible_;  ///< See SubtreeProgress.

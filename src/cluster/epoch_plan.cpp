@@ -245,14 +245,18 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
     if (rank) remaining_nodes.push_back(*rank);
   }
   if (!remaining_nodes.empty()) order_by_domain_load(start.state.history.failure_domains, remaining_nodes, unassigned);
-  // With the hosts in another order, another node has the disk of the former rank 0. Once the program has ended,
-  // the outputs there have no copies.
-  const auto successor = std::ranges::find_if(unassigned, [&](const Member& member) {
-    return start.state.history.end_epoch != 0 && promises.at(member.node).coordinator_epoch == last_epoch;
-  });
-  if (!ranks[0] && successor != unassigned.end()) std::rotate(unassigned.begin(), successor, successor + 1);
   auto next = unassigned.begin();
   for (const auto& rank : ranks) start.active_nodes.push_back(rank ? *rank : *next++);
+  // Some outputs may have no copies, and another order of the hosts or a refused command may have moved rank 0.
+  const EpochState& state = start.state;
+  if (state.checkpoint && (state.history.first_epoch == state.epoch || state.checkpoint->has_missing_outputs)) {
+    const auto promote = [&](Member& member) {
+      if (promises.at(member.node).coordinator_epoch > promises.at(start.active_nodes[0].node).coordinator_epoch)
+        std::swap(member, start.active_nodes[0]);
+    };
+    std::ranges::for_each(start.active_nodes, promote);
+    std::for_each(next, unassigned.end(), promote);
+  }
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());
 }
 
@@ -268,18 +272,26 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.first_epoch = state.epoch;
   if (!config.has_launcher) history.shared_argument_hash = config.shared_argument_hash;
   const bool is_interrupted = is_checkpoint_choosable(state);
+  if (is_interrupted) history.interrupted_selection = state.history.interrupted_selection;
+  if (!state.history.resume_name.empty() && is_selection_pending(state) && state.history.argument_hash)
+    history.interrupted_selection = {state.history.resume_name, *state.history.argument_hash};
+  const bool follows_refusal = !state.history.argument_hash && history.interrupted_selection;
+  const auto [previous_name, previous_hash] =
+      follows_refusal
+          ? std::pair(history.interrupted_selection->first, std::optional(history.interrupted_selection->second))
+          : std::pair(state.history.resume_name, state.history.argument_hash);
   history.argument_hash = config.argument_hash;
   history.checkpoint_argument_hash =
       is_interrupted ? state.history.checkpoint_argument_hash : state.history.argument_hash;
   // The newest checkpoint belongs to another branch than the interrupted --resume-from that this command repeats.
   const bool continues_selection = config.resume_name.empty() && is_interrupted &&
-                                   state.history.argument_hash == config.argument_hash &&
+                                   previous_hash == config.argument_hash &&
                                    history.checkpoint_argument_hash != config.argument_hash;
-  history.resume_name = continues_selection ? state.history.resume_name : config.resume_name;
+  history.resume_name = continues_selection ? previous_name : config.resume_name;
   if (is_interrupted && history.resume_name.empty()) {
     const bool has_selected =
-        !state.history.resume_name.empty() && is_selection_pending(state) && state.history.argument_hash;
-    history.abandoned_resume_name = has_selected ? state.history.resume_name : state.history.abandoned_resume_name;
+        follows_refusal || (!previous_name.empty() && is_selection_pending(state) && previous_hash);
+    history.abandoned_resume_name = has_selected ? previous_name : state.history.abandoned_resume_name;
   }
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
@@ -288,6 +300,9 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   if (!config.has_launcher && state.history.membership.host_list_hash == hash_host_list(config))
     history.grown_active_count = state.history.grown_active_count;
   history.command_change_epoch = state.history.command_change_epoch;
+  history.output_epoch = state.history.output_epoch;
+  history.output_position = state.history.output_position;
+  history.output_host = state.history.output_host;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
   // The program may refuse the checkpoint, so a resume changes the count with its first commit.
@@ -650,7 +665,10 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
     choose_output_branch(quorum.history, is_fallback || !history.resume_name.empty(), start);
   if (!is_in_progress && !is_resume) start.printed_line_count = 0;
 
-  const bool is_handover = failure && failure->kind == Failure::Kind::handover;
+  state.are_standbys_outdated = failure && failure->kind == Failure::Kind::standby_outdated;
+  const bool follows_handover = history.recoveries.empty() || history.recoveries.back().epoch != quorum.last_epoch;
+  const bool is_handover =
+      (failure && failure->kind == Failure::Kind::handover) || (state.are_standbys_outdated && follows_handover);
   if (!is_handover && (is_resume || (is_in_progress && quorum.last_epoch != 0))) {
     if (const auto message = add_recovery(config, proposal, quorum, state))
       return create_failure_outcome(proposal.epoch, *message, history.recoveries);

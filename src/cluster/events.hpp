@@ -50,6 +50,7 @@ struct RunStatus {
   std::map<NodeId, std::string> unfit_nodes{};  ///< See RunHistory.
   bool is_membership_settled = false;           ///< The membership is committed, and all members that stay have a vote.
   bool has_own_checkpoint = false;              ///< The epoch has committed one, so its members hold the copies.
+  std::vector<std::string> run_ids{};           ///< Of the run, and then of those that it has overwritten.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -13,10 +13,7 @@ std::vector<MemberState> list_member_states(const AgentConfig& config, const std
     if (history.is_leaving(member)) {
       states.at(member.node) = history.departures.at(member.node).is_released ? released : providing_copies;
     } else {
-      states.at(member.node) =
-          std::ranges::count(history.excluded_nodes, member.node) != 0 || history.unfit_nodes.contains(member.node)
-              ? excluded
-              : spare;
+      states.at(member.node) = history.is_excluded(member.node) ? excluded : spare;
     }
   }
   return states;

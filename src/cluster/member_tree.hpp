@@ -32,9 +32,8 @@ inline std::vector<NodeId> list_active_children(const std::vector<Member>& activ
 inline std::vector<Member> list_available_spares(const EpochState& state) {
   std::vector<Member> spares = state.spares;
   std::erase_if(spares, [&](const Member& spare) {
-    return std::ranges::count(state.history.excluded_nodes, spare.node) != 0 ||
-           state.history.unfit_nodes.contains(spare.node) ||
-           std::ranges::count(state.lagging_spares, spare.node) != 0 || state.history.is_leaving(spare);
+    return state.history.is_excluded(spare.node) || std::ranges::count(state.lagging_spares, spare.node) != 0 ||
+           state.history.is_leaving(spare);
   });
   return spares;
 }

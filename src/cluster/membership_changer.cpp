@@ -195,6 +195,7 @@ void MembershipChanger::release_leaving_nodes(bool are_voters_settled) {
   for (auto& [node, departure] : state.history.departures) {
     const bool is_overdue = !departure.is_drain && node_.get_run_time().value() >= departure.run_time + drain_timeout;
     if (states.at(node) != MemberState::providing_copies ||
+        (state_.output_holder && state_.output_holder->node == node) ||
         !((are_voters_settled && are_copies_rebuilt(node)) || (is_overdue && may_release_overdue)))
       continue;
     departure.is_released = true;

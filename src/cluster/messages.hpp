@@ -42,10 +42,11 @@ struct Checkpoint {
   Lineage lineage{};
   std::vector<OutputPosition> outputs_by_index{};  ///< One for each element of CommitRecord::retained.
   std::optional<Membership> membership{};          ///< Set only in the site's etcd. A disk has RunHistory::membership.
+  // See storage::ManifestLocation.
+  bool has_unreplicated_outputs = false;
+  bool has_missing_outputs = false;
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
-  /// Whether only the disk of the rank 0 that has saved it holds some output.
-  [[nodiscard]] bool has_unreplicated_outputs() const;
 };
 
 inline constexpr std::size_t max_recovery_count = 100;
@@ -132,11 +133,17 @@ struct RunHistory : RunIdentity {
   /// That of an earlier command, if it has ended before it restored its checkpoint, and no command has committed since.
   std::string abandoned_resume_name;
   Sharing sharing = Sharing::unknown;  ///< Of the output directories, since `first_epoch`.
+  std::uint64_t output_epoch = 0;      ///< The last one whose rank 0 has had all outputs at a commit.
+  std::uint64_t output_position = 0;   ///< Of that commit.
+  std::string output_host;             ///< Of that rank 0.
   bool has_runtime = false;            ///< Some program has created its Runtime before the first checkpoint.
   /// Set if it was equal on all `reprise node` agents of `first_epoch`. An agent with another one is then refused.
   std::optional<std::uint64_t> shared_argument_hash{};
   /// The AgentConfig::argument_hash of the latest command, unless that has matched no checkpoint.
   std::optional<std::uint64_t> argument_hash{};
+  /// The `resume_name` and `argument_hash` of an earlier command that was interrupted before it restored its
+  /// checkpoint. They apply again if the latest command is refused.
+  std::optional<std::pair<std::string, std::uint64_t>> interrupted_selection{};
   std::optional<std::uint64_t> checkpoint_argument_hash{};  ///< That of the last earlier command with a commit.
 
   /// Without a `shared_argument_hash`: that of each `reprise node` agent that has taken part since `first_epoch`.
@@ -161,6 +168,10 @@ struct RunHistory : RunIdentity {
   /// Whether the promises of an agent that would overwrite the run `overwritten_run_id` bind it in this run.
   [[nodiscard]] bool is_bound_by_promises(const std::string& overwritten_run_id) const {
     return overwritten_run_id.empty() || overwritten_run_id == run_id;
+  }
+  /// Whether `node` serves only as a spare.
+  [[nodiscard]] bool is_excluded(NodeId node) const {
+    return std::ranges::count(excluded_nodes, node) != 0 || unfit_nodes.contains(node);
   }
   [[nodiscard]] bool is_leaving(const Member& member) const {
     const auto entry = departures.find(member.node);
@@ -204,7 +215,10 @@ struct NodeState {
   CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
   std::optional<std::uint64_t> command_hash{};  ///< AgentConfig::get_repeat_hash() in `last_epoch`.
   std::optional<bool> are_outputs_local{};      ///< In `last_epoch`. Empty up to version 0.4.0.
+  /// The last RunHistory::output_epoch in which this node had rank 0. Empty up to version 0.7.0.
+  std::optional<std::uint64_t> output_epoch{};
 
+  [[nodiscard]] std::uint64_t get_output_epoch() const { return output_epoch.value_or(rank == 0 ? last_epoch : 0); }
   /// Whether the agent has received the outcome of the command that ran `last_epoch`.
   [[nodiscard]] bool has_command_ended() const { return command_end.epoch != 0 && command_end.epoch >= last_epoch; }
 
@@ -243,6 +257,7 @@ struct Failure {
     link_silent,
     handover,    ///< No failure: the programs stand by at a checkpoint, so that the active nodes can change.
     evacuation,  ///< A handover after SIGTERM is overdue, so the active nodes change without a further checkpoint.
+    standby_outdated,  ///< A standby cannot take its rank with the files that it has seen, but a new process can.
     program_suspended,
     program_crashed,
     program_killed,
@@ -429,6 +444,9 @@ struct EpochState {
   bool is_membership_committed = false;  ///< A quorum has saved `history.membership` in this epoch.
   /// Machines or failure domains have been added, which the programs of this epoch do not consider for their copies.
   bool is_placement_outdated = false;
+  /// The spare whose disk has the outputs that rank 0 lacks. It gets that rank at the next handover.
+  std::optional<Member> output_holder{};
+  bool are_standbys_outdated = false;  ///< The previous epoch has ended with Failure::Kind::standby_outdated.
 
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};
@@ -480,6 +498,7 @@ struct SubtreeProgress {
   std::string storage_progress;
   /// Of a spare: whether it finds the coordinator's state in the shared directory. Empty until it has looked.
   std::optional<bool> is_shared_state_visible;
+  bool is_output_holder = false;             ///< Of a spare. See Node::is_output_holder().
   std::uint64_t directory_hash = 0;          ///< Of a spare. See Node::hash_directories().
   Sharing sharing = Sharing::unknown;        ///< The highest of any program.
   std::uint64_t saved_membership_count = 0;  ///< All nodes have fsynced the Membership whose version is one less.

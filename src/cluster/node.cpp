@@ -91,6 +91,9 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   learn_addresses(epoch.history.membership.added_nodes);
   if (!epoch.history.commands.empty()) command_id = epoch.history.commands.back().id;
   Disk& disk = platform.get_disk();
+  const bool is_same_run = state.history.run_id == epoch.history.run_id;
+  state.output_epoch = is_same_run ? state.get_output_epoch() : 0;
+  if (!is_same_run) coordinator_epoch = 0;
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
   state.location = config.get_location();
   state.are_outputs_local = config.output_location == OutputLocation::local;

@@ -38,6 +38,10 @@ class Node {
     const bool has_open_promise = state.promised_epoch > std::max(state.last_epoch, config.journal_epoch);
     return config.is_overwrite && !is_current && !has_open_promise ? state.history.run_id : "";
   }
+  /// Whether this machine has had all outputs of the run, up to its last checkpoint.
+  [[nodiscard]] bool is_output_holder(const RunHistory& history) const {
+    return coordinator_epoch != 0 && coordinator_epoch >= history.output_epoch;
+  }
   /// Identifies the node's directory and its working directory.
   [[nodiscard]] std::uint64_t hash_directories() const;
   /// Returns "node 3 (host)".
@@ -76,7 +80,8 @@ class Node {
   NodeState state;
   /// Of `state` as it was loaded.
   const StateScope state_scope = find_state_scope(platform.get_disk(), config, state);
-  const std::uint64_t coordinator_epoch = find_coordinator_epoch(platform.get_disk(), config, state);
+  /// See find_coordinator_epoch().
+  std::uint64_t coordinator_epoch = find_coordinator_epoch(platform.get_disk(), config, state);
   /// The state with which `--resume` has found this node. It stays on disk until the files of a newer record have been
   /// found, since that may come from the one disk on which a backup was not restored.
   std::optional<NodeState> fallback_state;

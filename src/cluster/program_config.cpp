@@ -27,6 +27,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
     config.addresses.push_back(agent.get_address(peer.id, Service::transport));
   config.agent_count = count_nodes(agent, state.history.membership);
   config.is_sharing_verified = state.history.sharing == Sharing::verified;
+  config.held_output_position = node.is_output_holder(state.history) ? state.history.output_position : 0;
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();
   config.staging_directory = Path(agent.directory) / "staging";

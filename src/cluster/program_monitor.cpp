@@ -33,8 +33,8 @@ constexpr std::string_view standby_failure_prefix = "the standby process has fai
 
 bool follows_standby_failure(const EpochState& state) {
   const auto& recoveries = state.history.recoveries;
-  return !recoveries.empty() && recoveries.back().epoch == state.epoch &&
-         recoveries.back().cause.starts_with(standby_failure_prefix);
+  return state.are_standbys_outdated || (!recoveries.empty() && recoveries.back().epoch == state.epoch &&
+                                         recoveries.back().cause.starts_with(standby_failure_prefix));
 }
 
 }  // namespace
@@ -161,6 +161,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     overwritten_path_ = change->path;
   } else if (const auto* line = std::get_if<LogText>(&message)) {
     node_.log(line->text);
+    needs_restart_ |= line->needs_restart;
   } else if (std::holds_alternative<TaskExit>(message)) {
     has_task_exited_ = true;
   } else if (std::holds_alternative<ProgramStop>(message)) {
@@ -211,10 +212,10 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   } else if (is_promoted_ && !is_running_) {
     // The standby may have depended on something that has changed since, such as a file. A new process decides.
     node_.standbys.clear();
-    failure_ =
-        Failure{epoch_, Failure::Kind::program_killed, node_.config.id,
-                fmt::format("{} on {}: {}", standby_failure_prefix, node_.describe(node_.config.id),
-                            reported_error_.value_or(signal_number != 0 ? strsignal(signal_number) : "it exited"))};
+    failure_ = Failure{
+        epoch_, needs_restart_ ? Failure::Kind::standby_outdated : Failure::Kind::program_killed, node_.config.id,
+        fmt::format("{} on {}: {}", standby_failure_prefix, node_.describe(node_.config.id),
+                    reported_error_.value_or(signal_number != 0 ? strsignal(signal_number) : "it exited"))};
   } else if (signal_number != 0 && !reported_error_) {
     failure_ =
         Failure{epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,

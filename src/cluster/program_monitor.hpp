@@ -76,6 +76,7 @@ class ProgramMonitor {
   bool is_running_ = false;
   bool is_stopped_ = false;
   bool has_task_exited_ = false;
+  bool needs_restart_ = false;  ///< See LogText.
   std::string output_tail_;
   std::string error_tail_;
   std::string storage_status_;

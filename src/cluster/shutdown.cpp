@@ -29,6 +29,7 @@ void Shutdown::report_incomplete_outputs() {
   const RunHistory& history = node_.state.history;
   const NodeId coordinator = outcome_.rank_zero_id;
   if (outcome_.exit_status != 0 || !node_.is_current || !history.has_separate_outputs(config)) return;
+  if (node_.state.checkpoint && node_.state.checkpoint->has_missing_outputs) return;  // The coordinator has warned.
   for (const NodeId node : history.former_coordinators) {
     // A launcher also hears of the machines that have left.
     if (config.id != (config.has_launcher ? coordinator : node) ||

@@ -37,6 +37,7 @@ NodeState read_state(Disk& disk, const AgentConfig& config, const Path& director
 /// Makes `state` that of `other`, in which this node had no rank.
 void adopt_state(NodeState& state, NodeState other) {
   other.promised_epoch = std::max(other.promised_epoch, state.promised_epoch);
+  other.output_epoch = other.history.run_id == state.history.run_id ? state.get_output_epoch() : 0;
   other.rank.reset();
   state = std::move(other);
 }
@@ -129,11 +130,11 @@ NodeState load_state(Disk& disk, const AgentConfig& config) {
 
 std::uint64_t find_coordinator_epoch(Disk& disk, const AgentConfig& config, const NodeState& state) {
   if (config.is_local) return 0;
-  std::uint64_t epoch = 0;
+  std::uint64_t epoch = state.get_output_epoch();
   for (const std::string& directory : config.extra_directories) {
     try {
       const NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
-      if (other.rank == 0 && other.history.run_id == state.history.run_id) epoch = std::max(epoch, other.last_epoch);
+      if (other.history.run_id == state.history.run_id) epoch = std::max(epoch, other.get_output_epoch());
     } catch (const Error&) {  // load_state() has decided whether the run can do without this state.
     }
   }

@@ -21,8 +21,7 @@ NodeState load_own_state(Disk& disk, const AgentConfig& config);
 /// `config.is_restart`.
 NodeState load_state(Disk& disk, const AgentConfig& config);
 
-/// The last epoch of the run of `state` whose rank 0 had another node directory on this disk, or 0. That disk has the
-/// delivered outputs.
+/// The highest NodeState::output_epoch of the run of `state` among the node directories on this disk.
 std::uint64_t find_coordinator_epoch(Disk& disk, const AgentConfig& config, const NodeState& state);
 
 /// `state` is the result of load_state().

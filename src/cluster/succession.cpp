@@ -59,7 +59,7 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   const bool is_node_lost = failure.kind <= Kind::node_silent;
   // The other kinds need every node's account.
   if (!is_node_lost && failure.kind != Kind::program_suspended && failure.kind != Kind::program_killed &&
-      failure.kind != Kind::handover && failure.kind != Kind::evacuation)
+      failure.kind != Kind::handover && failure.kind != Kind::evacuation && failure.kind != Kind::standby_outdated)
     return std::nullopt;
   // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
   const std::uint32_t rank = find_rank(active_nodes, config.id).value_or(UINT32_MAX);
@@ -69,12 +69,19 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   order_by_domain_load(state.history.failure_domains, active_nodes, candidates,
                        is_node_lost ? std::optional(failure.suspect) : std::nullopt);
   SuccessionRequest request{state.epoch + 1, 0, failure, active_nodes, state.spares, std::move(candidates)};
+  const bool has_unreplicated_outputs = state.checkpoint && state.checkpoint->has_unreplicated_outputs;
+  if (failure.kind == Kind::handover && state.output_holder && !has_unreplicated_outputs &&
+      std::erase(request.spares, *state.output_holder) != 0) {
+    std::erase(request.available_spares, *state.output_holder);
+    request.active_nodes.push_back(std::exchange(request.active_nodes[0], *state.output_holder));
+  }
+  // Only rank 0 can give copies to the outputs on its disk.
+  const bool must_keep_rank_zero = request.active_nodes[0] != active_nodes[0] || has_unreplicated_outputs;
   std::vector<NodeId> replaced_nodes;
-  for (const Member& member : active_nodes) {
+  for (const Member& member : request.active_nodes) {
     const bool is_lost = is_node_lost && member.node == failure.suspect;
-    // Only rank 0 can give copies to the outputs on its disk.
-    const bool is_leaving = state.history.is_leaving(member) && !(member == active_nodes[0] && state.checkpoint &&
-                                                                  state.checkpoint->has_unreplicated_outputs());
+    const bool is_leaving =
+        state.history.is_leaving(member) && !(member == request.active_nodes[0] && must_keep_rank_zero);
     if (is_lost || is_leaving) replaced_nodes.push_back(member.node);
     // A leaving node keeps its vote and provides its copies.
     if (!is_lost && is_leaving) request.spares.push_back(member);

@@ -190,8 +190,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void invalidate_copies() override { publisher_->get_catalog().invalidate_copies(); }
 
-  bool has_unreplicated_outputs(ReplicatedStore& store, std::uint64_t position) override {
-    return output_replicator_->has_unreplicated_outputs(store, position);
+  void check_outputs(ReplicatedStore& store, std::uint64_t position, ManifestLocation& location) override {
+    output_replicator_->check_outputs(store, position, location);
   }
 
   void replicate_outputs(ReplicatedStore& store, std::uint64_t position) override {

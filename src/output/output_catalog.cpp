@@ -303,7 +303,7 @@ OutputCatalog::Sources OutputCatalog::find_sources(const Version& version) {
   Sources sources{!has_later_version(version), {}, {}};
   const std::scoped_lock lock(*monitor_);
   if (!version.record.is_released) return {};
-  sources.replaced_members = version.replaced_members;
+  if (sources.has_own_path) sources.replaced_members = version.replaced_members;
   for (const auto& [path, link] : version.links) {
     const VersionPointer later_version = find_source(path, UINT64_MAX).first;
     const auto entry = links_.find(path);

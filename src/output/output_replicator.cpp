@@ -25,6 +25,12 @@ std::uint64_t read_modification_time(const Path& path) {
   return error ? 0 : std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
 
+bool has_size(Disk& disk, const Path& path, std::uint64_t size) try {
+  return disk.open_file(path, OpenMode::read)->get_size() == size;
+} catch (const std::system_error&) {
+  return false;
+}
+
 void resolve_packs(OutputRecord& record, const PackTable& packs) {
   for (Pack& pack : record.packs) pack = get_pack(packs, pack.id);
 }
@@ -50,14 +56,28 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
   const std::optional<CommitRecord>& resume_record = context_.options.resume_record;
   bool is_outdated = false;
   if (has_new_agent) pending_versions_.clear();
+  if (has_new_agent) missing_versions_.clear();
   for (auto& [version, path] : catalog_.list_released_versions(position, has_new_agent)) {
     if (!is_refuted(path, version->target)) continue;
-    is_outdated |= !resume_record || version->position >= resume_record->id.position;
-    pending_versions_.push_back(std::move(version));
+    const bool is_of_epoch = !resume_record || version->position >= resume_record->id.position;
+    is_outdated |= is_of_epoch;
+    const bool is_held = is_of_epoch || version->position < context_.options.held_output_position;
+    if (!is_absent(*version, is_held)) {
+      pending_versions_.push_back(std::move(version));
+    } else if (is_held) {
+      if (!catalog_.has_later_version(*version)) catalog_.release_copies(*version);  // The user has removed it.
+    } else {
+      missing_versions_.push_back(std::move(version));
+    }
   }
   pending_histories_ = publisher_.get_histories().list_unreplicated_histories(position);
+  has_missing_history_ = false;
   std::erase_if(pending_histories_, [&](const auto& entry) {
-    return !context_.disk.exists(entry.first) || !is_refuted(entry.second, entry.first);
+    if (!is_refuted(entry.second, entry.first)) return true;
+    const bool is_present = context_.disk.exists(entry.first);
+    has_missing_history_ |=
+        !is_present && resume_record && context_.options.held_output_position < resume_record->id.position;
+    return !is_present;
   });
   for (const auto& [target, path] : pending_histories_)
     is_outdated |= publisher_.get_histories().has_shared_records(target);
@@ -65,9 +85,26 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
   return agents.front().is_leaving;
 }
 
-bool OutputReplicator::has_unreplicated_outputs(ReplicatedStore& store, std::uint64_t position) {
+bool OutputReplicator::is_absent(const OutputCatalog::Version& version, bool is_held) {
+  const OutputCatalog::Sources sources = catalog_.find_sources(version);
+  if (!sources.has_own_path && sources.link_paths.empty()) return false;  // It has been replaced since the checkpoint.
+  const Path& path = sources.has_own_path ? version.target : sources.link_paths.begin()->second;
+  if (context_.disk.exists(path)) {
+    if (is_held) return false;
+    const OutputRecord record = catalog_.get_record(version);
+    if (record.is_directory() || has_size(context_.disk, path, record.size)) return false;
+  }
+  publisher_.apply_program_changes();
+  return catalog_.find_sources(version) == sources;
+}
+
+void OutputReplicator::check_outputs(ReplicatedStore& store, std::uint64_t position, ManifestLocation& location) {
   find_pending_outputs(store, position);
-  return !pending_versions_.empty() || !pending_histories_.empty();
+  std::erase_if(missing_versions_, [this](const VersionPointer& version) {
+    return catalog_.find_sources(*version) == OutputCatalog::Sources{};
+  });
+  location.has_unreplicated_outputs = !pending_versions_.empty() || !pending_histories_.empty();
+  location.has_missing_outputs = !missing_versions_.empty() || has_missing_history_;
 }
 
 void OutputReplicator::replicate_outputs(ReplicatedStore& store, std::uint64_t position) {

@@ -17,7 +17,7 @@ class OutputReplicator {
   OutputReplicator(OutputContext& context, OutputPublisher& publisher);
 
   // See CheckpointParticipant.
-  bool has_unreplicated_outputs(storage::ReplicatedStore& store, std::uint64_t position);
+  void check_outputs(storage::ReplicatedStore& store, std::uint64_t position, storage::ManifestLocation& location);
   void replicate_outputs(storage::ReplicatedStore& store, std::uint64_t position);
 
  private:
@@ -25,6 +25,9 @@ class OutputReplicator {
 
   /// Updates the two lists of pending outputs. Returns whether this node is leaving the run.
   bool find_pending_outputs(storage::ReplicatedStore& store, std::uint64_t position);
+  /// Whether this machine lacks `version`. Unless `is_held`, a file of another size is an older version or another
+  /// run's.
+  bool is_absent(const OutputCatalog::Version& version, bool is_held);
   /// Returns the record of `version` with the content that this machine has, or nothing if it has none.
   std::optional<storage::OutputRecord> read_version(storage::PackWriter& writer, const OutputCatalog::Version& version);
   /// Returns the paths of the files below `directory` that are no later outputs than `position`, by member name.
@@ -43,6 +46,8 @@ class OutputReplicator {
   std::set<std::uint64_t> known_incarnations_;  ///< All listed versions were examined with these agents.
   std::deque<VersionPointer> pending_versions_;
   std::map<Path, std::string> pending_histories_;  ///< The paths, by target.
+  std::vector<VersionPointer> missing_versions_;   ///< Only the machine of an earlier node 0 has them.
+  bool has_missing_history_ = false;
   std::uint64_t read_bytes_ = 0;
 };
 

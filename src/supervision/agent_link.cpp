@@ -185,6 +185,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.members = config.storage_peers;
   options.agent_count = config.agent_count;
   options.is_sharing_verified = config.is_sharing_verified;
+  options.held_output_position = config.held_output_position;
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);

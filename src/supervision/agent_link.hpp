@@ -45,7 +45,8 @@ struct ProgramConfig {
   std::vector<Address> addresses;  ///< The transport listeners, by node index.
   std::vector<StoragePeer> storage_peers;
   std::uint32_t agent_count = 0;
-  bool is_sharing_verified = false;  ///< See StorageClientOptions.
+  bool is_sharing_verified = false;        ///< See StorageClientOptions.
+  std::uint64_t held_output_position = 0;  ///< The same.
   bool is_shared_memory_enabled = false;
   bool is_directory_shared = false;
   std::string staging_directory;
@@ -174,6 +175,7 @@ struct StandbyReady {
 /// A line for the run's log.
 struct LogText {
   std::string text;
+  bool needs_restart = false;  ///< The agent's file server ends the process, and a new one will succeed.
 };
 /// A task has called exit(), so the other nodes wait in vain for its results.
 struct TaskExit {

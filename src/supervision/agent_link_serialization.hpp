@@ -27,13 +27,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_in
                                    required_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, version, options, secret, run_id, epoch, listen_address, addresses,
-                                   storage_peers, agent_count, is_sharing_verified, is_shared_memory_enabled,
-                                   is_directory_shared, staging_directory, output_location, epoch_token, resume_record,
-                                   checkpoint_interval, peer_timeout, output_mark_prefix, invocation_id,
-                                   is_changed_program_accepted, is_math_portable, pin_directory, kept_checkpoint_count,
-                                   has_resume_name, can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower,
-                                   history_id, command_ids, start_time, run_time_origin, command_pid, checkpoint_filter,
-                                   has_earlier_lines)
+                                   storage_peers, agent_count, is_sharing_verified, held_output_position,
+                                   is_shared_memory_enabled, is_directory_shared, staging_directory, output_location,
+                                   epoch_token, resume_record, checkpoint_interval, peer_timeout, output_mark_prefix,
+                                   invocation_id, is_changed_program_accepted, is_math_portable, pin_directory,
+                                   kept_checkpoint_count, has_resume_name, can_reject_checkpoint,
+                                   is_checkpoint_interval_adaptive, is_follower, history_id, command_ids, start_time,
+                                   run_time_origin, command_pid, checkpoint_filter, has_earlier_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
                                    is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
@@ -43,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_la
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FullDisk, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharingReport, sharing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text, needs_restart)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnleasedCode, files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnExit, exit_status)

@@ -123,7 +123,7 @@ void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMe
   const auto handle_failure = [this, end_program, check_disk](const files::FileServer::Failure& failure) {
     if (failure.is_output_conflict || failure.is_launch_conflict || failure.is_worker_conflict)
       return end_program(OutputConflict{failure.message, failure.is_launch_conflict, failure.is_worker_conflict});
-    if (failure.needs_restart) return end_program(LogText{failure.message});  // The signal causes a recovery.
+    if (failure.needs_restart) return end_program(LogText{failure.message, true});  // The signal ends the epoch.
     if (check_disk()) return;
     if (failure.is_node_disk_full && has_other_disks_) return end_program(FullDisk{failure.message});
     if (failure.position && can_reject_checkpoint_)
