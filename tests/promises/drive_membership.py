@@ -355,24 +355,17 @@ class Driver:
         self.random.choice([self.kill_program, self.pause_machines, self.cut_off_machines])()
         self.members += machines
 
-    def resume_all_machines(self, *options: str) -> None:
+    def resume_all_machines(self) -> None:
         for machine in self.members:
-            self.pool.start_node(machine, "--resume", *options)
+            self.pool.start_node(machine, "--resume")
 
     def crash_all_machines(self) -> None:
         self.crash_machines("crash_all_machines", self.members)
-        machines = [machine for machine in self.choose_minority(2)[self.random.randint(0, 1):]
-                    if "--hosts" in machine.host_options]
-        for machine in machines:
-            self.count_fault("erase_disk_in_outage", [machine])
-            machine.erase_disk()
-        # While a removed node is absent, empty disks count as absent voters. See "Absent nodes" in docs/recovery.md.
-        has_removed_nodes = len(self.status["nodes"]) > len(self.members)
-        if machines and has_removed_nodes and len(self.members) < 3 + 2 * len(machines):
-            self.count_fault("resume_with_startup_timeout", [])
-            self.resume_all_machines("--startup-timeout", "20")
-        else:
-            self.resume_all_machines()
+        for machine in self.choose_minority(2)[self.random.randint(0, 1):]:
+            if "--hosts" in machine.host_options:
+                self.count_fault("erase_disk_in_outage", [machine])
+                machine.erase_disk()
+        self.resume_all_machines()
 
     def terminate_most_machines(self) -> None:
         machines = self.choose_machines(self.random.randint(len(self.members) // 2 + 1, len(self.members)))

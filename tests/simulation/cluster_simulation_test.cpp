@@ -69,6 +69,8 @@ INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
                          split_seeds({"attrition", "membership"}, 40, 5), format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
+INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),
+                         format_range_name);
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   const auto summary = simulate_seeds(0, seeds_per_test, "standby");

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "checkpoint/agent_state_file.hpp"
+#include "checkpoint/referenced_packs.hpp"
 #include "cluster/codec.hpp"
 #include "output/output_catalog.hpp"
 
@@ -121,6 +122,21 @@ void Checker::check_copies_without(const std::set<NodeId>& nodes) {
   ignored_disks_.clear();
 }
 
+void Checker::check_last_copies() {
+  if (writing_epoch_ == 0 || writing_epoch_ != acknowledged_epoch_) return;
+  // The commit of a repair, or one that is about to be acknowledged, may have replaced the record.
+  const Epoch& epoch = epochs_.at(get_newest_epoch());
+  if (!epoch.requested_records.empty()) return check_copies(epoch.requested_records.rbegin()->second, 1);
+  check_copies(epoch.resume_record, 1);
+}
+
+void Checker::observe_extension(WorkloadResult expected) {
+  expected_ = std::move(expected);
+  released_epoch_ = get_newest_epoch();
+  const std::string& record = epochs_.at(acknowledged_epoch_).requested_records.at(acknowledged_position_);
+  if (decode_commit_record(record).value().id.kind == CheckpointKind::after_finish) --acknowledged_position_;
+}
+
 void Checker::check_resume_positions() {
   for (auto epoch = epochs_.upper_bound(acknowledged_epoch_); epoch != epochs_.end(); ++epoch) {
     if (epoch->second.resume_position >= acknowledged_position_) continue;
@@ -168,9 +184,11 @@ void Checker::check_copies(const std::string& record, std::size_t required_count
   if (read_blob(location.manifest).empty()) return;
   const auto manifest = storage::decode<storage::Manifest>(read_blob(location.manifest));
   for (const storage::Pack& pack : manifest.packs) contents[pack.id] = check_pack(pack);
-  for (const storage::OutputSegment& segment : manifest.output_segments) {
-    if (read_blob(segment.packs).empty()) continue;
-    std::ranges::for_each(storage::decode<std::vector<storage::Pack>>(read_blob(segment.packs)), check_pack);
+  for (const storage::Blob& list : storage::list_pack_references(manifest).output_pack_lists) {
+    if (read_blob(list).empty()) continue;
+    for (const storage::Pack& pack : storage::decode<std::vector<storage::Pack>>(read_blob(list))) {
+      if (pack.id.epoch > released_epoch_) check_pack(pack);
+    }
   }
 }
 

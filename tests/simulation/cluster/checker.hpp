@@ -34,6 +34,8 @@ class Checker {
   void observe_fresh_start();
   /// Such a resume must print the line that follows the program's last call again.
   void observe_resume_of_finished_run();
+  /// The run has succeeded, has released the copies of its outputs, and continues towards `expected`.
+  void observe_extension(WorkloadResult expected);
 
   /// Whether the fault model allows the loss of this disk now: one copy and a majority of intact nodes must remain.
   [[nodiscard]] bool may_damage_disk(NodeId node) const;
@@ -45,6 +47,8 @@ class Checker {
   void limit_damage_by_voters() { is_damage_limited_by_voters_ = true; }
   /// Requires that the last acknowledged checkpoint has all its copies without the disks of `nodes`.
   void check_copies_without(const std::set<NodeId>& nodes);
+  /// Requires that some disk has each file of the last acknowledged checkpoint, and of those that it retains.
+  void check_last_copies();
   /// The last one of the newest epoch's coordinator.
   [[nodiscard]] const cluster::RunStatus& get_status() { return statuses_[get_newest_epoch()]; }
 
@@ -83,6 +87,7 @@ class Checker {
   std::map<std::uint64_t, cluster::RunStatus> statuses_;  ///< By epoch.
   bool is_damage_limited_by_voters_ = false;
   std::set<NodeId> ignored_disks_;
+  std::uint64_t released_epoch_ = 0;  ///< The copies of the outputs up to this epoch have been released.
   std::uint64_t acknowledged_epoch_ = 0;
   std::uint64_t acknowledged_position_ = 0;
   std::uint64_t printed_line_count_ = 0;

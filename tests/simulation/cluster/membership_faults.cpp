@@ -410,7 +410,74 @@ class RandomChanges : public MembershipDriver {
   bool has_fault_ = false;                      ///< In the current change.
 };
 
+class Reclamations : public MembershipDriver {
+ public:
+  using MembershipDriver::MembershipDriver;
+
+  /// Returns false if the run has ended.
+  bool make_change() {
+    expect_completion(wait_for_live_voters(), "the votes of the live nodes");
+    simulation_.run_until([this] { return cluster_.get_outcome().has_value(); }, random_.draw_duration(1ms, 8s));
+    if (cluster_.get_outcome()) return false;
+    const std::size_t live_count = list_live_nodes().size();
+    const std::uint64_t kind = live_count == 1 ? 0 : random_.draw_integer(3);
+    const bool is_completed = kind == 0 ? join_nodes() : remove_nodes(kind == 1);
+    expect_completion(is_completed, fmt::format("the change of kind {}", kind));
+    return is_completed;
+  }
+
+ private:
+  bool join_nodes() {
+    for (auto count = 1 + random_.draw_integer(3); count > 0; --count) {
+      const NodeId node = cluster_.add_node(draw_live_node());
+      if (!wait_until([&] { return !cluster_.get_node(node).is_destroyed; })) return false;
+    }
+    return true;
+  }
+
+  bool remove_nodes(bool is_drain) {
+    const std::size_t live_count = list_live_nodes().size();
+    std::set<NodeId> nodes;
+    for (auto count = 1 + random_.draw_integer(is_drain ? live_count - 1 : live_count / 2); count > 0; --count)
+      nodes.insert(draw_live_node());
+    // Signals within 30 s add up to a request to stop.
+    if (!is_drain && !wait_until([this] { return simulation_.get_scheduler().get_time() >= next_signal_time_; }))
+      return false;
+    cluster_.log(fmt::format("FAULT: the machines {} are {}", nodes, is_drain ? "drained" : "reclaimed"));
+    std::optional<cluster::MembershipRequest> request;
+    if (is_drain) request = {.drained_nodes = {nodes.begin(), nodes.end()}};
+    for (const NodeId node : nodes) cluster_.get_node(node).is_termination_requested = !is_drain;
+    const auto has_left = [&](NodeId node) {
+      return !cluster_.get_node(node).agent->is_running() ||
+             (is_drain && std::ranges::count(cluster_.get_status().removed_nodes, node) != 0);
+    };
+    while (!nodes.empty()) {
+      if (!wait_until([&] { return std::ranges::any_of(nodes, has_left); }, request)) return false;
+      const NodeId node = nodes.extract(std::ranges::find_if(nodes, has_left)).value();
+      cluster_.get_node(node).is_destroyed = true;
+      cluster_.get_machine(node).lose_power();
+      erase_disk(node);
+      cluster_.get_checker().check_last_copies();
+    }
+    if (!is_drain) next_signal_time_ = simulation_.get_scheduler().get_time() + 31s;
+    return true;
+  }
+
+  Duration next_signal_time_{0};
+};
+
 }  // namespace
+
+std::uint64_t reclaim_machines(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  Reclamations reclamations(simulation, random, cluster);
+  // The status is still that of the first invocation.
+  if (!cluster.wait_for_stage(SimulatedCluster::Stage::first_task, change_timeout)) return 0;
+  const std::uint64_t step_count = 2 + random.draw_integer(7);
+  for (std::uint64_t index = 0; index < step_count; ++index) {
+    if (!reclamations.make_change()) return index;
+  }
+  return step_count;
+}
 
 bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
   MembershipDriver driver(simulation, random, cluster);

@@ -9,6 +9,10 @@ namespace reprise::simulation {
 /// with old or empty disks. Throws if the run stalls.
 bool inject_attrition(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
+/// Makes a random sequence of joins, drains, and signals to up to half of the machines. A machine that leaves vanishes
+/// with its disk as soon as its agent exits, or as `reprise drain` returns. Returns the number of completed steps.
+std::uint64_t reclaim_machines(Simulation& simulation, Random& random, SimulatedCluster& cluster);
+
 /// Makes a random sequence of joins, drains, resizes, partitions and losses of machines and failure domains, with a
 /// random fault during some of them, and lets the removed nodes return as above. With `is_overlapping`, a change does
 /// not wait for the earlier ones. Throws if a step does not complete although the run need not wait for the user, or if

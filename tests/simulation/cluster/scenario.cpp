@@ -55,6 +55,13 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
     config.target_active_count = config.nodes.size() - random.draw_integer(config.nodes.size() / 2);
     config.checkpoint_interval = random.draw_duration(1s, 4s);
   }
+  if (schedule == Schedule::reclamation) {
+    config.nodes.resize(1 + random.draw_integer(8));
+    for (std::size_t node = 0; node < config.nodes.size(); ++node)
+      config.nodes[node] = {fmt::format("host{}", node), 7000};
+    config.target_active_count = 1 + random.draw_integer(config.nodes.size());
+    config.checkpoint_interval = random.draw_duration(1s, 4s);
+  }
   if (schedule >= Schedule::startup) enlarge_cluster(random, config);
   if (schedule == Schedule::rack) {
     if (random.draw_chance(0.5)) config.target_active_count = 1 + random.draw_integer(config.target_active_count);
@@ -75,11 +82,18 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
-  const bool has_changes = schedule == Schedule::attrition || has_random_changes(schedule);
+  const bool has_changes =
+      schedule == Schedule::attrition || schedule == Schedule::reclamation || has_random_changes(schedule);
   Workload workload =
       generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
   workload.has_migrations = has_migrations;
+  if (schedule == Schedule::reclamation) {
+    workload.has_stores = workload.has_named_checkpoints = true;
+    workload.checkpoint_interval = 10 + random.draw_integer(30);
+    if (random.draw_chance(0.5)) workload.first_step_count = 5 + random.draw_integer(workload.step_count / 4);
+    if (random.draw_chance(0.7)) workload.output_directory = "/output";
+  }
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
   return workload;
 }
@@ -147,6 +161,8 @@ class Scenario {
       statistics_.fault_count += change_membership(simulation_, random_, cluster_, injector_,
                                                    schedule_ == Schedule::churn, [this] { start_run(true); });
       injector_.heal_all_faults();
+    } else if (schedule_ == Schedule::reclamation) {
+      run_with_reclamations();
     } else if (schedule_ == Schedule::corruption) {
       run_with_bit_flips();
     } else if (schedule_ == Schedule::standby) {
@@ -170,6 +186,19 @@ class Scenario {
     } else {
       run_with_transient_faults();
     }
+  }
+
+  void run_with_reclamations() {
+    injector_.heal_all_faults();
+    if (cluster_.get_workload().first_step_count != 0) {
+      if (!wait_for_outcome(completion_timeout) || !handle_outcome())
+        throw std::runtime_error("liveness: the first invocation did not finish");
+      expect_agent_exits(simulation_, cluster_, 30s);
+      cluster_.extend_workload();
+      start_run(true);
+      injector_.heal_all_faults();
+    }
+    statistics_.fault_count += reclaim_machines(simulation_, random_, cluster_);
   }
 
   void run_with_bit_flips() {

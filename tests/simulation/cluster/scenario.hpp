@@ -18,6 +18,7 @@ enum class Schedule {
   attrition,   ///< See inject_attrition().
   membership,  ///< See change_membership().
   churn,       ///< The same, with overlapping changes.
+  reclamation,  ///< See reclaim_machines().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().

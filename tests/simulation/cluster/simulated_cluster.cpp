@@ -9,6 +9,7 @@
 
 #include "cluster/agent.hpp"
 #include "cluster/join_client.hpp"
+#include "cluster/output_cleanup.hpp"
 #include "cluster/state_file.hpp"
 #include "simulation/cluster/epoch_checking_transport.hpp"
 #include "support/random_tile_maps.hpp"
@@ -323,6 +324,8 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
       nodes_(config_.nodes.size()),
       etcd_(simulation),
       checker_(simulation, machines_, nodes_.size(), compute_sequential_result(workload)) {
+  if (Workload extension = workload; std::exchange(extension.first_step_count, 0) != 0)
+    extended_result_ = compute_sequential_result(extension);
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
   simulation.get_shared_disk().set_rename_observer([this](const Path& target) {
     const auto program = program_epochs_.find(&simulation_.get_current_platform());
@@ -356,8 +359,16 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
   nodes_[node].status_message.clear();
   nodes_[node].agent = &machines_[node]->start_process([this, config](Process& platform) {
     NodeHost host(*this, config.id, platform);
-    cluster::run_agent(platform, config, host);
+    const cluster::Outcome outcome = cluster::run_agent(platform, config, host);
+    if (workload_.first_step_count != 0) cluster::clean_up_outputs(platform.get_disk(), config, outcome);
   });
+}
+
+void SimulatedCluster::extend_workload() {
+  log("the user extends the run");
+  workload_.first_step_count = 0;
+  has_finished_ = false;
+  checker_.observe_extension(extended_result_);
 }
 
 NodeId SimulatedCluster::add_node(NodeId contact) {

@@ -47,6 +47,8 @@ class SimulatedCluster {
 
   /// Does nothing if the agent is running, the node is destroyed or the run has succeeded.
   void start_agent(NodeId node, bool is_restart);
+  /// Follows the success of the invocation with Workload::first_step_count. The next programs run all steps.
+  void extend_workload();
   /// Adds a machine that asks `contact` for an id, and then starts its agent. Until then it counts as destroyed.
   NodeId add_node(NodeId contact);
   [[nodiscard]] const cluster::RunStatus& get_status() { return checker_.get_status(); }
@@ -77,6 +79,7 @@ class SimulatedCluster {
   Simulation& simulation_;
   cluster::AgentConfig config_;
   Workload workload_;
+  WorkloadResult extended_result_;
   bool is_verbose_;
   std::vector<Machine*> machines_;
   std::deque<Node> nodes_;

@@ -100,6 +100,8 @@ class Model {
       if (workload_.has_loop_state) runtime_.register_loop_state(step, current_, next_, timesteps_);
       if (step % workload_.forcing_interval == 0) runtime_.launch<fill_words>(forcing_[forcing_tiles_[0]], step);
       advance_state();
+      // An extension would print the lines again that follow the last call.
+      if (workload_.first_step_count != 0 && step == workload_.first_step_count) return runtime_.finish();
       if (workload_.has_solver_loop && step % 3 == 0) solve_until_convergence();
       if (step % workload_.output_interval == 0) {
         const Subset tile = tiles_[step % workload_.tile_count];
@@ -113,7 +115,10 @@ class Model {
         print_line(fmt::format("step {}: {:x}\n", step, runtime_.read(current_[tile])[0]));
       }
       if (workload_.checkpoint_interval != 0 && step % workload_.checkpoint_interval == 1) {
-        print_line(fmt::format("saved {} tasks\n", runtime_.wait(runtime_.request_checkpoint())));
+        const Future<std::uint64_t> task_count = workload_.has_named_checkpoints
+                                                     ? runtime_.request_checkpoint(fmt::format("step-{}", step))
+                                                     : runtime_.request_checkpoint();
+        print_line(fmt::format("saved {} tasks\n", runtime_.wait(task_count)));
       }
     }
     print_line(fmt::format("checksum {:016x}\n", runtime_.compute_checksum()));

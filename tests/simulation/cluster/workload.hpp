@@ -20,6 +20,8 @@ struct Workload {
   std::uint64_t checkpoint_interval = 0;  ///< Steps between requested checkpoints, or 0.
   bool has_migrations = false;            ///< Random tile maps replace the balancer.
   bool has_stores = false;
+  bool has_named_checkpoints = false;  ///< Those of `checkpoint_interval`.
+  std::uint64_t first_step_count = 0;  ///< Unless it is 0, an invocation ends after so many steps, and is extended.
   bool has_loop_state = false;
   bool has_solver_loop = false;
   std::string output_directory;
