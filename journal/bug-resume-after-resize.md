@@ -1,0 +1,11 @@
+# A resume after `resize` took an old checkpoint, or waited for ever
+
+**Found by** a model acting as a tester of 0.7.0. The same command with `--resume`, or a requeue, used only the first `--nodes` hosts.
+A later find: `--overwrite` on other hosts did not mark the earlier run as replaced, so `collect` and `--resume` chose that.
+
+**Cause.** The launcher had only the host list, and took the ids of overwritten runs only from the node directories that it sees.
+
+**Fix.** `status.json` keeps the members of the last epoch with a commit, its position and the run ids. A resume adds the listed hosts among them if they may be needed, and
+is refused if it omits some and finds an older checkpoint. Hosts outside the list are not added: the user may have moved their directories, and every host must start.
+
+**Test.** `Bugs.admin-resume-after-resize-takes-old-checkpoint`, `Bugs.admin-requeue-after-resize-never-continues`, `Bugs.commands-collect-restores-overwritten-run`, `Bugs.commands-refused-resume-displaces-current-run`.
