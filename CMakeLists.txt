@@ -63,7 +63,7 @@ target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt n
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash PkgConfig::libdw OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform encoding identity files network checkpoint history output netcdf zarr forcing data placement balancing analysis
+set(reprise_directories platform encoding identity history files network checkpoint output netcdf zarr forcing data placement balancing analysis
                         tracing diagnostics stream messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})

@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-layers=(platform encoding identity files network checkpoint history output netcdf zarr forcing data placement balancing analysis tracing diagnostics stream messaging execution
+layers=(platform encoding identity history files network checkpoint output netcdf zarr forcing data placement balancing analysis tracing diagnostics stream messaging execution
   engine supervision runtime explain cluster cli)
 
 status=0

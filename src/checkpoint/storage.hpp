@@ -107,7 +107,8 @@ struct StorageClientOptions {
   Path staging_directory;
   Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
-  bool has_resume_name = false;  ///< The command is a `--resume-from`, or continues one.
+  bool has_resume_name = false;   ///< The command is a `--resume-from`, or continues one.
+  std::uint64_t first_epoch = 1;  ///< The one that the command has started.
   std::uint32_t kept_checkpoint_count = 1;
   bool has_final_checkpoint = false;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.

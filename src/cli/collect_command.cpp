@@ -15,6 +15,7 @@
 #include "cli/collected_files.hpp"
 #include "cli/copy_sources.hpp"
 #include "cli/creation_notes.hpp"
+#include "cli/history_collector.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/run_directory.hpp"
@@ -24,7 +25,6 @@
 #include "files/output_hash.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/system_files.hpp"
-#include "history/history_store.hpp"
 #include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
@@ -94,30 +94,32 @@ class Collector {
     fs::current_path(base_directory);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
-    std::vector<OutputRecord> history_records;
+    HistoryCollector histories(std::bind_front(&Collector::read_blocks, this), call_concurrently,
+                               get_backup_directory(), machines_[0].has_rank_zero);
     std::map<std::string, Path> first_paths;  // Of the links.
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     std::vector<OutputRecord> records = read_records(manifest);
     if (!are_outputs_local_) erase_removed_outputs(records);
     for (OutputRecord& record : records) {
-      if (is_released(record)) continue;
+      if (record.history_change.position == 0 && is_released(record)) continue;
       insert_packs(packs_, record.packs);
       if (!record.history_stamp.empty()) {
-        if (record.end_position == 0) history_records.push_back(std::move(record));
+        if (record.end_position == 0) histories.add_entry(std::move(record));
         continue;
       }
       std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
                         std::back_inserter(files));
       for (const OutputLink& link : record.links)
         first_paths[link.path] = link.member_name.empty() ? Path(record.path) : Path(record.path) / link.member_name;
+      if (!record.base_stamp.empty() && histories.has_base(record)) continue;
       if (record.is_directory()) release.paths.push_back(base_directory / record.path);
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
     restore_outputs(stores, files, first_paths);
-    std::ranges::sort(history_records, {}, &OutputRecord::position);
-    for (const OutputRecord& record : history_records) restore_history_record(record);
+    histories.add_final_changes(read_final_changes(machines_));
+    byte_count_ += histories.restore_histories(creation_notes_.get());
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
                byte_count_.load(), record_->id.task_count);
     fs::current_path(working_directory_);
@@ -410,22 +412,6 @@ class Collector {
       if (!std::ranges::binary_search(record.replaced_members, name))
         disk_.set_mode(name.empty() ? path : path / name, mode);
     }
-  }
-
-  /// Does nothing if the history has reached the time of `record`.
-  void restore_history_record(const OutputRecord& record) {
-    const history::RecordStamp stamp = history::decode_stamp(record.history_stamp);
-    const Path target = output::resolve_output_path(disk_, record.path, true);
-    history::HistoryStore store(disk_, target);
-    if (const auto times = store.read_time_range(); times && times->last >= stamp.time) return;
-    byte_count_ += record.size;
-    const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
-    output::call_with_staging_path(record.path, [&](const Path& staging_path) {
-      call_concurrently(output::count_pieces(record),
-                        [&](std::size_t index) { output::restore_piece(disk_, record, index, staging_path, reader); });
-      output::sync_all_members(disk_, staging_path);
-      store.append_record(staging_path, stamp);
-    });
   }
 
   void restore_output(const OutputRecord& record) {

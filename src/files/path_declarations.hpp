@@ -12,7 +12,7 @@ namespace reprise::files {
 
 struct PathDeclaration {
   /// The values are part of the checkpoint format.
-  enum class Kind : std::uint8_t { output_file, output_store, input_file, predicated_output_file };
+  enum class Kind : std::uint8_t { output_file, output_store, input_file, predicated_output_file, history };
 
   Kind kind = Kind::output_file;
   std::string path;               ///< As the program has spelled it.

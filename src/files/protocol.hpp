@@ -99,9 +99,8 @@ enum class Operation : std::uint8_t {
   symlink,        ///< The second path is the link's content.
   declare_input,  ///< `flags` is 1 for accept_changed_input().
   traverse_tree,  ///< Refused unless the path is direct.
-  /// `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store, and `size` is 1 for a
-  /// predicated launch. Returns the absolute path if it has a symbolic link of the program, which may change before the
-  /// task runs.
+  /// `value` is the point count of an index launch, or 0. `flags` is the PathDeclaration::Kind.
+  /// Returns the absolute path if it has a symbolic link of the program, which may change before the task runs.
   declare_output,
   /// A task, or a thread that may work for one, reads the environment variable that the path names, and that the
   /// program has
@@ -161,8 +160,9 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
-  report_base_directory,  ///< Precedes pin_base_directory().
-  report_executable,      ///< The path is the original of the process's executable.
+  report_base_directory,   ///< Precedes pin_base_directory().
+  get_history_generation,  ///< See HistoryStores::get_generation().
+  report_executable,       ///< The path is the original of the process's executable.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,
@@ -180,6 +180,12 @@ enum class Operation : std::uint8_t {
   find_output_time,           ///< From any node. See TaskOutputs::find_output_time().
   get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
+
+  // From the same service. See HistoryStores.
+  has_history_log,
+  open_histories,        ///< Returns a HistoryState.
+  report_later_records,  ///< `flags` is 0 once the store has none.
+  take_history_requests,
 
   // From the same service. See CheckpointOutputs.
   report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
@@ -282,12 +288,13 @@ struct Counters {
   /// A process sets this after `unserved_path`, instead of starting that program in a container.
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;
-  std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
-  std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
-  std::atomic<bool> has_staged_modes;    ///< See Operation::take_staged_mode.
-  std::atomic<bool> has_point_paths;     ///< See Operation::get_point_path.
-  std::atomic<bool> has_visible_times;   ///< An open file may have a VisibleTime.
-  std::atomic<bool> has_polled_paths;    ///< Operation::report_release is needed.
+  std::atomic<bool> has_output_changes;   ///< See Operation::take_output_changes.
+  std::atomic<bool> has_output_request;   ///< See Operation::get_requested_output.
+  std::atomic<bool> has_history_request;  ///< See Operation::take_history_requests.
+  std::atomic<bool> has_staged_modes;     ///< See Operation::take_staged_mode.
+  std::atomic<bool> has_point_paths;      ///< See Operation::get_point_path.
+  std::atomic<bool> has_visible_times;    ///< An open file may have a VisibleTime.
+  std::atomic<bool> has_polled_paths;     ///< Operation::report_release is needed.
 };
 
 struct RuntimeHooks {

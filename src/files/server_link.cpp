@@ -73,14 +73,12 @@ std::function<void(const PathDeclaration&)>& get_declaration_listener() {
 /// Returns the text of the reply.
 std::string send_declaration(const PathDeclaration& declaration, const Caller& caller) {
   const bool is_input = declaration.kind == PathDeclaration::Kind::input_file;
-  const int flags = declaration.kind == PathDeclaration::Kind::output_store ? O_DIRECTORY : 0;
   try {
     return send_request({is_input ? Operation::declare_input : Operation::declare_output,
                          caller,
                          {AT_FDCWD},
-                         flags,
-                         declaration.point_count,
-                         declaration.kind == PathDeclaration::Kind::predicated_output_file},
+                         static_cast<int>(is_input ? PathDeclaration::Kind{} : declaration.kind),
+                         declaration.point_count},
                         declaration.path)
         .text;
   } catch (const std::system_error& error) {  // The task reports an invalid path of its output.
@@ -131,13 +129,37 @@ void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }
 
-std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store, bool is_predicated) {
+std::string declare_output(std::string_view path, std::uint64_t point_count, PathDeclaration::Kind kind) {
   if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return "";
-  using enum PathDeclaration::Kind;
-  return declare_path(is_store        ? output_store
-                      : is_predicated ? predicated_output_file
-                                      : output_file,
-                      path, point_count);
+  return declare_path(kind, path, point_count);
+}
+
+std::uint64_t get_history_generation(const std::string& absolute_path) try {
+  // The counter spares most programs the request.
+  if (!has_server() || get_counters().write_access_count == 0) return 0;
+  return send_request({Operation::get_history_generation, {Scope::runtime}}, absolute_path).value;
+} catch (const std::system_error&) {  // The task reports an invalid path.
+  return 0;
+}
+
+bool has_history_log() {
+  return has_server() && send_request({Operation::has_history_log, {Scope::runtime}}, "").value != 0;
+}
+
+HistoryState open_histories() {
+  if (!has_server()) return {};
+  return decode_message_pack(read_bytes(send_request({Operation::open_histories, {Scope::runtime}}, "").file));
+}
+
+void report_later_records(const std::string& path, bool has_later_records) {
+  send_request({Operation::report_later_records, {Scope::runtime}, {}, has_later_records ? 1 : 0}, path);
+}
+
+bool has_history_request() { return get_counters().has_history_request; }
+
+std::vector<std::string> take_history_requests() {
+  if (!has_history_request()) return {};
+  return decode_message_pack(read_bytes(send_request({Operation::take_history_requests, {Scope::runtime}}, "").file));
 }
 
 void report_release(std::uint64_t end_position) {

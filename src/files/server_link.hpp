@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "files/history_state.hpp"
 #include "files/output_change.hpp"
 #include "files/path_declarations.hpp"
 #include "files/protocol.hpp"
@@ -29,7 +30,9 @@ void report_task_write(int descriptor);
 
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.
-std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store, bool is_predicated);
+std::string declare_output(std::string_view path, std::uint64_t point_count, PathDeclaration::Kind kind);
+/// Grows when the program removes or renames the history at `absolute_path`.
+std::uint64_t get_history_generation(const std::string& absolute_path);
 /// Precedes the release of the launches before `end_position`. Cheap unless the program has polled for a file.
 void report_release(std::uint64_t end_position);
 /// The outputs of all launches so far are published.
@@ -63,6 +66,13 @@ std::optional<std::string> get_requested_output();
 void report_delivered_output(bool has_version);
 /// All launches have finished. Returns the path at or below which the caller must deliver the outputs, if there is one.
 std::optional<std::string> finish_output_service();
+// See HistoryStores.
+/// Whether an earlier epoch has called open_histories() with this journal.
+bool has_history_log();
+HistoryState open_histories();
+void report_later_records(const std::string& path, bool has_later_records);
+bool has_history_request();
+std::vector<std::string> take_history_requests();
 // See CheckpointOutputs.
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);

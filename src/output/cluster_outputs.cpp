@@ -86,6 +86,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void confirm_outputs(std::uint64_t position) override {
     throw_if_failed();
+    confirmed_position_ = position;
     std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
     std::uint64_t byte_count = 0;
     for (const StagedOutput& output : outputs) byte_count += output.size;
@@ -136,12 +137,14 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   Duration take_delivery_cpu_time() override { return publisher_ ? publisher_->take_delivery_cpu_time() : Duration(); }
 
+  void report_program_failure() override { has_program_failed_ = true; }
+
   void finish_outputs() override {
     try_stop_waiting();
     start_flush();
     block_issuing_until([this] { return is_flushed_.load(); });
     if (!publisher_) return;
-    publisher_->truncate_histories(true);
+    publisher_->complete_histories(confirmed_position_, has_program_failed_);
     publisher_->deliver_final_outputs();
     throw_if_failed();
   }
@@ -202,7 +205,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
                                            PackWriter& writer) override {
     publisher_->sync_outputs();
     publisher_->release_removed_files();
-    publisher_->get_histories().mark_checkpoint(position);
+    publisher_->get_histories().mark_checkpoint(store, position);
     return publisher_->get_catalog().write_segments(position, store, replicator, writer);
   }
 
@@ -280,6 +283,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   OutputContext context_;
   std::optional<std::uint64_t> largest_confirmed_bytes_;  ///< Of one confirmation. For the issuing thread.
+  std::uint64_t confirmed_position_ = 0;                  ///< For the issuing thread.
+  bool has_program_failed_ = false;                       ///< For the issuing thread.
   std::uint64_t acknowledged_bytes_ = 0;  ///< Of OutputWriter::get_overwriting_bytes(). For the thread of jobs_.
   std::atomic<bool> is_flushed_ = true;
   std::atomic<bool> has_failed_ = false;

@@ -14,7 +14,7 @@
 
 #include "checkpoint/temporary_files.hpp"
 #include "files/server_link.hpp"
-#include "history/history_store.hpp"
+#include "history/history_writer.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
 
@@ -108,16 +108,23 @@ class LocalOutputService final : public OutputService {
     std::optional<history::RecordStamp> history_stamp{};
   };
 
+  struct History {
+    history::HistoryWriter writer;
+    history::RecordStamp last_stamp{};
+  };
+
+  // Nothing reports the program's changes here, so a store without the previous time begins a generation.
   void append_record(const Output& output, history::RecordStamp stamp) {
-    history::HistoryStore store(disk_, output.target);
-    if (const auto previous = last_stamps_.find(output.target); previous != last_stamps_.end()) {
-      stamp.previous_time = previous->second.time;
-      stamp.protected_time = previous->second.protected_time;
-    } else if (const auto times = store.read_time_range()) {
-      stamp.protected_time = times->last;
+    History& history = histories_.try_emplace(output.target, History{{writer_context_, output.target}}).first->second;
+    const history::HistoryStore store(disk_, output.target);
+    const std::size_t count = store.count_records_until(history.last_stamp.time);
+    if (count != 0 && store.read_time(count - 1) == history.last_stamp.time) {
+      stamp.link_to(history.last_stamp);
+    } else {
+      history.writer.begin_generation(stamp, output.staging_path);
     }
-    store.append_record(output.staging_path, stamp);
-    last_stamps_[output.target] = stamp;
+    history.writer.append_records(std::array{history::StagedRecord{output.staging_path, stamp}}, [] { return true; });
+    history.last_stamp = stamp;
   }
 
   void publish_output(const Output& output) {
@@ -160,8 +167,9 @@ class LocalOutputService final : public OutputService {
   std::string process_token_;
   std::string name_prefix_ = create_name_prefix();
   std::set<Path> cleaned_directories_;
-  std::map<std::uint64_t, Output> outputs_;           ///< By position.
-  std::map<Path, history::RecordStamp> last_stamps_;  ///< Of each history.
+  std::map<std::uint64_t, Output> outputs_;  ///< By position.
+  const history::WriterContext writer_context_{disk_};
+  std::map<Path, History> histories_;
 };
 
 }  // namespace

@@ -120,14 +120,14 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
     if (index < manifest.output_segments.size() && !is_reduced)
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
-  histories_.check_branch();
   apply_program_changes(true);
+  histories_.check_branch(store);
   restore_history_bases(history_bases);
   restore_outdated_outputs(copied_versions);
   if (is_other_disk && has_later_checkpoint(context_.options.resume_record.value())) files::report_forgotten_outputs();
   for (const auto& [version, record] : released_versions) resume_released_version(version, record);
   verify_versions(copied_versions);
-  histories_.verify_stores(store);
+  histories_.restore_stores(store);
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
@@ -206,9 +206,9 @@ void OutputPublisher::restore_history_bases(std::span<const VersionPointer> base
     if (!record) continue;
     catalog_.begin_publication(*base);
     const history::RecordStamp stamp = history::decode_stamp(record->base_stamp);
-    histories_.add_base(base->target, stamp);
+    histories_.add_base(base->target, base->position);
     if (!record->delivery.disk_token.empty() && log_.is_on_file_system(base->target, record->file_system_id)) continue;
-    if (history::HistoryStore(context_.disk, base->target).has_record(stamp)) {
+    if (history::HistoryStore(context_.disk, base->target).find_record(stamp)) {
       add_unsynced_version(base, true);
     } else {
       pool_.submit_job([this, base](ReplicatedStore& store) { verify_version(store, base); });
@@ -564,20 +564,20 @@ void OutputPublisher::release_removed_files() {
 bool OutputPublisher::is_published(std::uint64_t task_count) {
   is_used_by_program_ = is_awaited_ = true;
   if (!has_catalog_ || added_task_count_ < task_count) return false;
-  pool_.finish_jobs();
-  truncate_histories(false);
+  histories_.hide_later_records();
   remove_markers(0);  // The program may be about to remove their directories.
   return true;
 }
 
-void OutputPublisher::truncate_histories(bool is_final) try {
-  if (histories_.submit_truncation(is_final)) pool_.finish_jobs();
+void OutputPublisher::complete_histories(std::uint64_t end_position, bool has_failed) try {
+  apply_program_changes();
+  histories_.submit_completion(end_position, has_failed);
+  pool_.finish_jobs();
 } catch (const Cancelled&) {  // The service has failed, which the caller reports.
 }
 
 void OutputPublisher::flush_outputs() {
-  pool_.finish_jobs();
-  truncate_histories(false);
+  histories_.hide_later_records();
   remove_markers(0);
   sync_outputs();
 }

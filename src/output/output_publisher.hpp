@@ -21,6 +21,7 @@ namespace reprise::output {
 class OutputPublisher {
  public:
   explicit OutputPublisher(OutputContext& context);
+  ~OutputPublisher() { histories_.stop_requests(); }
 
   /// Call before any report is added. Starts to restore the checkpoint's files that are missing or differ.
   void resume_catalog(storage::ReplicatedStore& store, const storage::Manifest& manifest);
@@ -40,8 +41,8 @@ class OutputPublisher {
   Duration take_delivery_cpu_time() { return pool_.take_cpu_time(); }
   OutputCatalog& get_catalog() { return catalog_; }
   HistoryPublisher& get_histories() { return histories_; }
-  /// Blocks until no history shows a record of an earlier epoch that this one has not repeated.
-  void truncate_histories(bool is_final);
+  /// Follows the last flush. Blocks until HistoryPublisher::submit_completion() has ended.
+  void complete_histories(std::uint64_t end_position, bool has_failed);
   /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
   void apply_program_changes(bool is_first_call = false);
   /// This machine has `version` at its path, and the next sync_outputs() notes that.

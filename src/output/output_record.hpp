@@ -36,6 +36,14 @@ struct ProgramMode {
   static auto get_fields(auto& self) { return std::tie(self.member_name, self.mode); }
 };
 
+/// Code outside tasks has removed the history at a path, or has given one that path.
+struct HistoryChange {
+  std::uint64_t position = 0;         ///< 0 in any other entry.
+  std::string source_path{};          ///< That of its appends, or empty for a removal.
+  std::uint64_t source_position = 0;  ///< The history has the last generation of the records before it.
+  static auto get_fields(auto& self) { return std::tie(self.position, self.source_path, self.source_position); }
+};
+
 /// One version of an output file or directory.
 struct OutputRecord {
   std::string path;
@@ -66,6 +74,7 @@ struct OutputRecord {
   bool is_shared = false;
   /// Set for the base of a history: a copy of its store up to the record with this stamp. See OutputReplicator.
   std::string base_stamp{};
+  HistoryChange history_change{};  ///< Set, with `history_stamp` and `is_released`, for a change of a history's name.
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -74,7 +83,8 @@ struct OutputRecord {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
                     self.is_program_file, self.file_system_id, self.program_modes, self.is_mode_explicit,
-                    self.is_released, self.modification_time, self.history_stamp, self.is_shared, self.base_stamp);
+                    self.is_released, self.modification_time, self.history_stamp, self.is_shared, self.base_stamp,
+                    self.history_change);
   }
 };
 

@@ -226,7 +226,7 @@ void OutputReplicator::replicate_history(const Path& target, const std::string& 
   insert_packs(packs, writer.finish_packs());
   progress_.add_finished_bytes(read_bytes_);
   if (record.base_stamp.empty()) return;
-  publisher_.get_histories().add_base(target, history::decode_stamp(record.base_stamp));
+  publisher_.get_histories().add_base(target, record.position);
   if (record.parts.empty()) return;
   resolve_packs(record, packs);
   const VersionPointer base = catalog_.add_version(target, std::move(record), true);

@@ -69,6 +69,8 @@ class OutputService {
   virtual bool is_published(std::uint64_t /*task_count*/) { return true; }
   /// What this node has spent on fetching files from others since the last call, in background threads.
   virtual Duration take_delivery_cpu_time() { return {}; }
+  /// Precedes finish_outputs() if an exception has ended the program.
+  virtual void report_program_failure() {}
   /// Called after the last confirm_outputs(). Blocks until all files are published.
   virtual void finish_outputs() = 0;
 };

@@ -81,7 +81,7 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
   OutputReport report{{output.final_path, output.position, output.size, output.mode, output.point_count}};
   report.record.is_mode_explicit = output.is_mode_explicit;
   report.is_staged = output.location == Location::shared_target;
-  report.is_replicated = !report.is_staged || output.is_kept_local(context_.location);
+  report.is_replicated = !report.is_staged || context_.location == OutputLocation::local;
   report.written_point_count = output.written_point_count;
   report.member_count = output.member_names.size();
   if (output.history_stamp) {

@@ -53,6 +53,11 @@ void write_file(Disk& disk, const Path& path, std::string_view bytes, OpenMode m
   file->close();
 }
 
+void Disk::link_or_copy(const Path& source, const Path& target) {
+  write_file(*this, target, read_file(*this, source));
+  sync_file(*this, target);
+}
+
 void sync_file(Disk& disk, const Path& path) {
   const auto file = disk.open_file(path, OpenMode::read);
   file->sync();

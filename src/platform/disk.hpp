@@ -113,6 +113,10 @@ class Disk {
   virtual void sync_directory(const Path& path) = 0;
   /// Atomically replaces `target`. Both paths must be on one file system.
   virtual void rename(const Path& source, const Path& target) = 0;
+  /// Gives the file `source` the new name `target`, or else makes a synced copy there.
+  virtual void link_or_copy(const Path& source, const Path& target);
+  /// Returns a path that leads to `directory` while the result lives, even if another process renames the directory.
+  virtual std::shared_ptr<const Path> pin_directory(const Path& directory) { return std::make_shared<Path>(directory); }
   /// Atomically swaps two existing paths. Returns false if their file system cannot do that.
   virtual bool exchange(const Path& source, const Path& target) = 0;
   /// Does nothing unless `path` is an empty directory that can be removed.

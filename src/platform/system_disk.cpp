@@ -208,6 +208,16 @@ class SystemDisk final : public Disk {
 
   void sync_directory(const Path& path) override { SystemFile(path, O_RDONLY | O_DIRECTORY, 0).sync(); }
   void rename(const Path& source, const Path& target) override { std::filesystem::rename(source, target); }
+  void link_or_copy(const Path& source, const Path& target) override {
+    if (::link(source.c_str(), target.c_str()) != 0) Disk::link_or_copy(source, target);
+  }
+  std::shared_ptr<const Path> pin_directory(const Path& directory) override {
+    const auto pinned = std::make_shared<std::pair<Descriptor, Path>>();
+    pinned->first = Descriptor(check_system_call(::open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC),
+                                                 "cannot open", directory.native()));
+    pinned->second = "/proc/self/fd/" + std::to_string(pinned->first.get());
+    return {pinned, &pinned->second};
+  }
   bool exchange(const Path& source, const Path& target) override {
     const int result = ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE);
     if (result != 0 && (errno == EINVAL || errno == ENOSYS || errno == EOPNOTSUPP)) return false;

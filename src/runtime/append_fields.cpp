@@ -10,12 +10,15 @@
 #include <mutex>
 
 #include "checkpoint/format.hpp"
+#include "encoding/blosc_chunks.hpp"
 #include "encoding/cf_time.hpp"
+#include "files/server_link.hpp"
 #include "history/history_store.hpp"
+#include "platform/base_directory.hpp"
+#include "runtime/file_hooks.hpp"
 #include "runtime/grid_chunk.hpp"
 #include "runtime/record_points.hpp"
 #include "runtime/time_means.hpp"
-#include "zarr/chunk_writer.hpp"
 
 namespace reprise {
 namespace storage {
@@ -43,20 +46,47 @@ struct AppendArguments {
 
 }  // namespace storage
 
-/// The first record of each process has the constant arrays, so that a new store gets them after any restart.
+/// The first record that a process appends to a store has the constant arrays, so that the store gets them after any
+/// restart, and after the program has begun it anew.
 class detail::StagedConstants {
  public:
-  /// Returns false if this process has staged `chunk_name` with an earlier record of the history at `path`.
-  bool try_add_chunk(const std::string& path, const std::string& chunk_name, double time) {
-    const std::scoped_lock lock(mutex_);
-    double& first_time = first_times_.try_emplace({path, chunk_name}, time).first->second;
-    first_time = std::min(first_time, time);
-    return first_time == time;
+  /// The chunks of one store.
+  class Chunks {
+   public:
+    /// Returns false if this process has staged `chunk_name` with an earlier record.
+    bool try_add_chunk(const std::string& chunk_name, double time) {
+      const std::scoped_lock lock(mutex_);
+      double& first_time = first_times_.try_emplace(chunk_name, time).first->second;
+      first_time = std::min(first_time, time);
+      return first_time == time;
+    }
+
+   private:
+    std::mutex mutex_;
+    std::map<std::string, double> first_times_;
+  };
+
+  /// For the issuing thread, which is about to append a record with `constants` to `path`.
+  std::shared_ptr<Chunks> get_chunks(std::string_view path, std::span<const NamedField> constants) {
+    const RuntimeScope scope;
+    const Path store = std::filesystem::absolute(get_base_directory() / rebase_path(path));
+    const std::uint64_t generation = files::get_history_generation(store);
+    // Without a file server, the earlier records are published already.
+    const auto is_missing = [&](const NamedField& field) {
+      std::error_code ignored;
+      return !files::has_server() && !exists(store / field.name / ".zarray", ignored);
+    };
+    if (stores_.size() == max_store_count && !stores_.contains(store)) stores_.clear();
+    auto& [known_generation, chunks] = stores_[store];
+    if (std::exchange(known_generation, generation) != generation || !chunks ||
+        std::ranges::any_of(constants, is_missing))
+      chunks = std::make_shared<Chunks>();
+    return chunks;
   }
 
  private:
-  std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, double> first_times_;
+  static constexpr std::size_t max_store_count = 1024;
+  std::map<Path, std::pair<std::uint64_t, std::shared_ptr<Chunks>>> stores_;
 };
 
 namespace {
@@ -67,8 +97,9 @@ constexpr std::size_t times_per_chunk = 4096;
 constexpr const char* bounds_name = "time_bounds";
 
 struct AppendClosure {
-  std::shared_ptr<detail::StagedConstants> constants;
-  std::vector<std::shared_ptr<const GhostLayout>> grids{};  ///< For each array, that of find_unordered_grid().
+  std::shared_ptr<detail::StagedConstants::Chunks> constants{};  ///< Null if the record has none.
+  bool has_omitted_tiles = false;                                ///< In a constant.
+  std::vector<std::shared_ptr<const GhostLayout>> grids{};       ///< For each array, that of find_unordered_grid().
 };
 
 const AppendClosure& get_append_closure(const TaskContext& context) {
@@ -131,14 +162,14 @@ std::string encode_chunk(const TaskContext& context, const storage::AppendArgume
   }
   if (bytes.size() != array.get_chunk_bytes())
     bytes = buffer = std::string(bytes).append(array.get_chunk_bytes() - bytes.size(), '\0');
-  return zarr::compress_chunk(bytes, array.get_scalar_size());
+  return compress_chunk(bytes, array.get_scalar_size());
 }
 
 void stage_record_part(const TaskContext& context) {
   auto& part = *static_cast<DirectoryPart*>(context.user_data);
   const auto encoded_arguments = context.get_arguments().first(context.get_arguments().size() - sizeof(void*));
   const auto arguments = storage::decode<storage::AppendArguments>(view_elements(encoded_arguments));
-  detail::StagedConstants& constants = *get_append_closure(context).constants;
+  const AppendClosure& closure = get_append_closure(context);
   const auto time = std::bit_cast<double>(arguments.time_bits);
   const auto contents = std::make_shared<std::deque<std::string>>();
   part.owner = contents;
@@ -150,6 +181,7 @@ void stage_record_part(const TaskContext& context) {
   };
   if (context.point == 0) {
     add_file(history::metadata_name, arguments.metadata, false);
+    if (closure.has_omitted_tiles) add_file(history::omitted_tiles_name, "1", false);
     add_file(fmt::format("{}/0", history::time_name), std::string(view_bytes(time)), true);
     if (context.views.size() > first_array_view + arguments.arrays.size()) {
       const std::array bounds{time - read_common_duration(context, arguments.arrays.size()), time};
@@ -162,7 +194,7 @@ void stage_record_part(const TaskContext& context) {
     if (!chunk) continue;
     if (!array.is_constant) array.record.emplace();
     const std::string name = array.get_chunk_name(*chunk);
-    if (array.is_constant && !constants.try_add_chunk(context.record->get_output_path(), name, time)) continue;
+    if (array.is_constant && !closure.constants->try_add_chunk(name, time)) continue;
     add_file(name, encode_chunk(context, arguments, index, *chunk), !array.is_constant);
   }
 }
@@ -189,7 +221,7 @@ storage::AppendedArray describe_appended_array(const detail::Frontend& frontend,
   if (find_masked_grid(frontend, field.field) != nullptr)
     array.omitted_value = zarr::find_missing_marker(array).value_or("");
   zarr::choose_chunk_bytes(array, record_chunk_bytes);
-  array.compressor = zarr::written_compressor;
+  array.compressor = written_compressor;
   if (!is_constant) array.record = {.dimension = history::time_name};
   return array;
 }
@@ -238,6 +270,8 @@ ChunkAccesses assign_chunks(Runtime& runtime, detail::Frontend& frontend, std::s
 
 }  // namespace
 
+bool is_append_task(const TaskType& task) { return &task == &append_task; }
+
 void Runtime::append_fields(std::string_view path, const std::vector<NamedField>& named_fields, double time,
                             const HistoryOptions& options, CallSite site) {
   frontend_->check_usable();
@@ -269,7 +303,10 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
     chunks.accesses.push_back(
         {find_mean_duration(frontend_->registry, mean).value(), duration.handle, Privilege::read});
   if (!frontend_->staged_constants) frontend_->staged_constants = std::make_shared<detail::StagedConstants>();
-  const auto closure = std::make_shared<AppendClosure>(AppendClosure{frontend_->staged_constants});
+  const auto closure = std::make_shared<AppendClosure>();
+  if (!options.constants.empty()) closure->constants = frontend_->staged_constants->get_chunks(path, options.constants);
+  for (const NamedField& field : options.constants)
+    closure->has_omitted_tiles |= find_masked_grid(*frontend_, field.field) != nullptr;
   for (const NamedField& field : fields) closure->grids.push_back(find_unordered_grid(*frontend_, field));
   const std::string encoded_arguments = storage::encode(arguments);
   flush_launches();

@@ -10,6 +10,7 @@
 #include "platform/base_directory.hpp"
 #include "reprise/input_file.hpp"
 #include "runtime/frontend.hpp"
+#include "runtime/internal_tasks.hpp"
 #include "runtime/stall_detector.hpp"
 
 namespace reprise {
@@ -149,7 +150,12 @@ void detail::IssueState::declare_output(const TaskType& task, std::string_view p
                                         bool is_predicated) {
   if (active_task.type != nullptr) return;
   has_outputs = has_new_outputs = true;
-  resolved_output_path = files::declare_output(path, point_count, task.is_internal, is_predicated);
+  using enum files::PathDeclaration::Kind;
+  const files::PathDeclaration::Kind store_kind = is_append_task(task) ? history : output_store;
+  resolved_output_path = files::declare_output(path, point_count,
+                                               task.is_internal ? store_kind
+                                               : is_predicated  ? predicated_output_file
+                                                                : output_file);
 }
 
 std::string_view detail::IssueState::rebase_output_path(std::string_view path) {

@@ -19,6 +19,9 @@ constexpr TaskType define_counted_task(std::string_view name, void (*function)(c
   return task;
 }
 
+/// Whether `task` is that of append_fields.
+bool is_append_task(const TaskType& task);
+
 /// Call it once the registry has created or destroyed an entry. Those calls determine which keys are equal, so their
 /// order is part of the digest.
 inline void record_registry_change(detail::Frontend& frontend, std::uint64_t hash) {

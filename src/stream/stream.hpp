@@ -174,6 +174,8 @@ struct Stream {
   /// Publishes all output files, and sends the final report.
   void finish() {
     confirm_outputs(position);
+    if (context.outputs && (std::uncaught_exceptions() != 0 || has_python_exception))
+      context.outputs->report_program_failure();
     if (context.outputs) context.outputs->finish_outputs();
     diagnostics.save_final_state(RunState::finished);
     report.is_final = true;

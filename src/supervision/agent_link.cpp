@@ -191,6 +191,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);
   options.checkpoint_interval = config.is_checkpoint_interval_adaptive ? Duration::zero() : config.checkpoint_interval;
   options.has_resume_name = config.has_resume_name;
+  options.first_epoch = config.first_epoch;
   options.kept_checkpoint_count = config.kept_checkpoint_count;
   // `reprise collect` finds local output files through the checkpoint.
   options.has_final_checkpoint =

@@ -73,7 +73,7 @@ struct ProgramConfig {
   // These describe standard output at the checkpoint, and are set only for rank 0.
   FilteredOutput checkpoint_filter{};
   bool has_earlier_lines = false;
-  std::uint64_t first_epoch = 1;        ///< See RunHistory::first_epoch. It is not sent to the program.
+  std::uint64_t first_epoch = 1;        ///< See RunHistory::first_epoch.
   std::string version = get_version();  ///< The agent's.
 };
 

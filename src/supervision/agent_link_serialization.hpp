@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, version, options, secret, run_
                                    is_shared_memory_enabled, is_directory_shared, staging_directory, output_location,
                                    epoch_token, resume_record, checkpoint_interval, peer_timeout, output_mark_prefix,
                                    invocation_id, is_changed_program_accepted, is_math_portable, pin_directory,
-                                   kept_checkpoint_count, has_resume_name, can_reject_checkpoint,
+                                   kept_checkpoint_count, has_resume_name, first_epoch, can_reject_checkpoint,
                                    is_checkpoint_interval_adaptive, is_follower, history_id, command_ids, start_time,
                                    run_time_origin, command_pid, checkpoint_filter, has_earlier_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,

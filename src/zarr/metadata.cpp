@@ -8,10 +8,10 @@
 #include <set>
 #include <utility>
 
+#include "encoding/blosc_chunks.hpp"
 #include "encoding/scalars.hpp"
-#include "history/history_store.hpp"
+#include "history/store_documents.hpp"
 #include "reprise/error.hpp"
-#include "zarr/chunk_writer.hpp"
 #include "zarr/other_formats.hpp"
 #include "zarr/store_files.hpp"
 #include "zarr/zarr_format.hpp"

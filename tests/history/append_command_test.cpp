@@ -75,8 +75,18 @@ TEST_P(AppendTest, RecoveryAndExtensionNeitherRepeatNorLoseARecord) {
 
 TEST_P(AppendTest, TheProgramSeesNoRecordOfAFailedEpoch) {
   EXPECT_EQ(get_output({"--nodes=2"}, {"20", crash, "count=1"}), "1\n2\n3\n4\n5\n");
-  EXPECT_EQ(get_output({"--resume"}, {"19", crash, "count=1"}), "5\n");
-  expect_sequential_history(directory / "out", {"19"});
+  EXPECT_EQ(get_output({"--resume"}, {"21", crash, "count=1"}), "5\n6\n");
+  // The record of step 21 is in the store when the program counts that of step 20.
+  EXPECT_EQ(get_output({"--resume"}, {"22", crash, "count=1"}), "5\n6\n");
+  expect_sequential_history(directory / "out", {"22"});
+}
+
+TEST_P(AppendTest, AShorterOrChangedResumeLeavesTheRecordsOfAFinishedRun) {
+  get_output({"--nodes=2"}, {"20", "count=1"});
+  expect_refusal({"--resume"}, {"19", "count=1"}, "other records from time 200 on");
+  expect_refusal({"--resume"}, {"20", "count=1", "rate=2"}, "other records from time 80 on");
+  get_output({"--resume"}, {"8", "count=1"});
+  expect_sequential_history(directory / "out", {"20"});
 }
 
 TEST_P(AppendTest, AKilledRunIsResumedWithFewerSteps) {

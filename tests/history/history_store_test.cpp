@@ -1,9 +1,8 @@
 // Stops the writer of a history after each of its renames, on a simulated disk.
-#include "history/history_store.hpp"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "history/history_writer.hpp"
 #include "output/output_files.hpp"
 #include "simulation/simulator/simulation.hpp"
 #include "zarr/zarr_format.hpp"
@@ -32,7 +31,9 @@ class HistoryStoreTest : public ::testing::Test {
     DirectoryPart part{1,
                        {{"level/0.0", chunk}, {"level/0.1", chunk}, {"time/0", {reinterpret_cast<char*>(&time), 8}}}};
     RecordStamp stamp{time, 0, previous_time};
+    if (previous_time != no_time) stamp.previous_hash = hashes.at(previous_time);
     for (const DirectoryPart::File& file : part.files) stamp.hash += hash_member(file.name, file.bytes);
+    hashes[time] = stamp.hash;
     part.files.insert(part.files.end(), {{metadata_name, metadata}, {"depth/0", "constant"}});
     disk.remove(path);
     output::write_directory_part(disk, path, part);
@@ -40,9 +41,17 @@ class HistoryStoreTest : public ::testing::Test {
     return {path, stamp};
   }
 
+  std::size_t append_records(HistoryWriter& writer, std::span<const StagedRecord> records) {
+    return writer.append_records(
+        records, [] { return true; },
+        [this](std::span<const StagedRecord> appended) {
+          for (const StagedRecord& record : appended) log.push_back({LogEntry::Kind::appended, "", record.stamp});
+        });
+  }
+
   void append_record(double time, double previous_time, char version) {
-    HistoryStore(disk, store_path)
-        .append_record(staging_path, stage_record(staging_path, time, previous_time, version).stamp);
+    HistoryWriter writer(context, store_path);
+    append_records(writer, std::array{stage_record(staging_path, time, previous_time, version)});
   }
 
   /// Offers a record for each of `times` at once, after the record of time 0. Returns how many the store takes.
@@ -52,19 +61,27 @@ class HistoryStoreTest : public ::testing::Test {
       records.push_back(stage_record(fmt::format("/batch-{}", records.size()), time,
                                      records.empty() ? 0 : records.back().stamp.time, 'a'));
     }
-    const std::size_t count = HistoryStore(disk, store_path).append_records(records);
+    HistoryWriter writer(context, store_path);
+    const std::size_t count = append_records(writer, records);
     for (const StagedRecord& record : records) disk.remove(record.staging_path);
     return count;
   }
 
   /// A run of `record_count` records, which differ from those of the first run from time 2 on.
   void run_program(int record_count, char version) {
-    for (int time = 0; time < record_count; ++time)
-      append_record(time, time == 0 ? no_time : time - 1, time < 2 ? 'a' : version);
-    HistoryStore store(disk, store_path);
-    store.hide_later_records(staging_path, record_count - 1);
-    store.remove_hidden_records(staging_path);
+    HistoryWriter writer(context, store_path);
+    for (const LogEntry& entry : log) writer.add_earlier_record(entry);
+    for (int time = 0; time < record_count; ++time) {
+      append_records(writer, std::array{stage_record(staging_path, time, time == 0 ? no_time : time - 1,
+                                                     time < 2 ? 'a' : version)});
+    }
+    writer.remove_later_records({record_count - 1.0}, 0, staging_path);
     disk.remove(staging_path);
+  }
+
+  double read_last_time() {
+    const HistoryStore store(disk, store_path);
+    return store.read_time(store.get_record_count() - 1);
   }
 
   /// Every record that a metadata file lists must have its time, and chunks of one version.
@@ -90,6 +107,9 @@ class HistoryStoreTest : public ::testing::Test {
 
   simulation::Simulation simulation{1};
   simulation::SimulatedDisk& disk = simulation.add_machine("host").get_disk();
+  const WriterContext context{disk};
+  std::map<double, std::uint64_t> hashes;  ///< Of the last staged record of each time.
+  std::vector<LogEntry> log;               ///< All runs count as failed epochs of one command.
 };
 
 TEST_F(HistoryStoreTest, EveryIntermediateStateIsCompleteAndCanBeContinued) {
@@ -143,7 +163,7 @@ TEST_F(HistoryStoreTest, ABatchIsPublishedOnceAndEveryIntermediateStateCanBeCont
 TEST_F(HistoryStoreTest, ABatchEndsBeforeATimeThatDoesNotIncrease) {
   run_program(1, 'a');
   EXPECT_EQ(append_batch({1, 2, 2, 3}), 2U);
-  EXPECT_EQ(HistoryStore(disk, store_path).read_time_range().value().last, 2);
+  EXPECT_EQ(read_last_time(), 2);
 }
 
 TEST_F(HistoryStoreTest, AnAppendedRecordIsDurable) {
@@ -151,7 +171,7 @@ TEST_F(HistoryStoreTest, AnAppendedRecordIsDurable) {
     append_record(time, time == 0 ? no_time : time - 1, 'a');
     disk.restore_snapshot(disk.get_durable_snapshot());
     expect_complete_records(disk.get_visible_snapshot());
-    EXPECT_EQ(HistoryStore(disk, store_path).read_time_range().value().last, time);
+    EXPECT_EQ(read_last_time(), time);
   }
 }
 

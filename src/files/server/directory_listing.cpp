@@ -96,8 +96,9 @@ std::map<std::string, FileKind> list_entries(FileView& view, const FileState& di
   const ViewRole& role = view.get_role();
   const Overlay& overlay = view.get_overlay();
   std::map<std::string, FileKind> entries;
+  const bool is_complete = view.get_history_stores().enter_directory(directory, access);
   view.get_output_resolver().publish_store_members(directory, access);
-  if (!directory.is_complete) entries = read_directory(directory.path);
+  if (!is_complete) entries = read_directory(directory.path);
   view.get_output_resolver().add_store_members(directory, access, entries);
   // The writer may have removed a temporary file meanwhile, and its entry in the journal with it.
   const bool may_be_stale = view.get_journal().read_new_entries(directory.path);

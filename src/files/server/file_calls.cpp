@@ -62,6 +62,7 @@ FileReply reply_directly(const FileState& source, const FileState& destination) 
 void resolve_tree(FileView& view, ViewEditor& editor, const FileState& file, const Access& access) {
   editor.wait_for_linked_outputs(file, access);
   if (!file.is_directory()) return;
+  view.get_history_stores().enter_directory(file, access);
   if (file.is_remote) view.get_output_resolver().find_store_members(file, access);
   for (const auto& [name, kind] : list_entries(view, file, internal_access))
     resolve_tree(view, editor, view.resolve_entry(file, name, access), access);

@@ -278,6 +278,7 @@ void FileServer::perform_maintenance() {
     editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
     journal_.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
+    if (role_.is_writer()) view_.get_history_stores().get_snapshots().release_snapshots(kept_checkpoints);
   } catch (const std::exception&) {  // The contents only take up space.
   } catch (const RetryRequest&) {    // A later epoch has a writer.
   }
@@ -536,6 +537,10 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       outputs_.add_declared_outputs();
       view_.skip_to_position(caller.position);
       return {};
+    case Operation::get_history_generation:
+      if (!view_.get_history_stores().has_changes()) return {};
+      return {.value = view_.get_history_stores().get_generation(
+                  view_.resolve_path(request.paths[0], true, internal_access).path)};
     case Operation::report_executable:
       records_.exclude_executable(request.paths[0]);
       return {};
@@ -559,8 +564,7 @@ bool FileServer::is_ahead_of_printed_text(const Request& request) {
 FileReply FileServer::declare_output(const Request& request, const Access& access) {
   const std::string path = get_absolute_path(request, 0);
   base_directory_.check_output(path, access);
-  return {.text =
-              outputs_.declare_output(path, request.value, request.flags == O_DIRECTORY, request.size != 0, access)};
+  return {.text = outputs_.declare_output(path, request.value, PathDeclaration::Kind(request.flags), access)};
 }
 
 std::uint64_t FileServer::count_changes(pid_t pid) const {
@@ -734,9 +738,20 @@ FileReply FileServer::handle_output_request(const Request& request) {
       if (request.flags == 0) calls_.keep_deferred_files();
       if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
         outputs_.add_declared_outputs();
+      if (request.flags == 0) view_.get_history_stores().get_snapshots().add_checkpoint(request.value);
       checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : role_.epoch},
                                          request.flags != 0);
       return {};
+    case Operation::has_history_log:
+      return {.value = exists(view_.get_history_stores().get_snapshots().get_directory()) ? 1U : 0U};
+    case Operation::open_histories:
+      outputs_.add_declared_outputs();
+      return {.descriptor = create_memory_file(encode_message_pack(view_.get_history_stores().describe_state()))};
+    case Operation::report_later_records:
+      view_.get_history_stores().set_later_records(request.paths[0], request.flags != 0);
+      return {};
+    case Operation::take_history_requests:
+      return {.descriptor = create_memory_file(encode_message_pack(view_.get_history_stores().take_requests()))};
     case Operation::prepare_publication:
       outputs_.keep_store_of_tasks(request.paths[0], request.value,
                                    checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
@@ -871,7 +886,7 @@ FileReply FileServer::start_execution(const Request& request) try {
   // The installation needs the outputs that the new epoch restores.
   const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
                              (role_.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
-                             role_.are_outputs_synchronous;
+                             role_.are_outputs_synchronous || (outputs_.has_histories() && options_.may_start_branch);
   if (role_.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
   if (!role_.is_executing) records_.start_execution();
   if (role_.has_rank_zero && records_.is_resume()) editor_.verify_final_contents();
@@ -879,6 +894,9 @@ FileReply FileServer::start_execution(const Request& request) try {
     copies_.verify_prefixes();
     copies_.keep_inodes();
   }
+  if (role_.has_rank_zero && outputs_.has_histories()) outputs_.add_declared_outputs();
+  view_.get_history_stores().restore_stores();
+  if (role_.has_rank_zero) view_.get_history_stores().forget_moved_stores();
   view_.start_execution(request.caller.position);
   if (!role_.has_rank_zero || view_.get_usages().get_entries().empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();

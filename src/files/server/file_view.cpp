@@ -32,7 +32,8 @@ FileView::FileView(ViewOptions options, Counters& counters)
                std::bind_front(&FileView::remove_temporary_file, this)),
       records_(journal_, role_, options_.working_directory, counters.record_count,
                std::bind_front(&FileView::find_original, this), options_.has_other_machines(), options_.input_log),
-      output_resolver_(*this, counters) {}
+      output_resolver_(*this, counters),
+      history_stores_(*this, counters) {}
 
 void FileView::set_role(const ViewRole& role) {
   role_ = role;
@@ -170,6 +171,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
 }
 
 FileState FileView::resolve_entry(const FileState& directory, const std::string& name, const Access& access) {
+  const bool is_complete = history_stores_.enter_directory(directory, access);
   FileState file{{}, directory.path + '/' + name};
   if (const TaskState* state = task_states_.find_state(file.path, access.caller)) {
     file = state->file;
@@ -194,7 +196,7 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   }
   if (file.source == FileSource::task) file.location = file.path;
   if (file.is_versioned()) {
-    resolve_version(file, change == nullptr && directory.is_complete, access);
+    resolve_version(file, change == nullptr && is_complete, access);
     const PathUsage& usage = usages_.get_usage(file.path);
     if (change == nullptr && file.source == FileSource::original && !file.exists() && usage.is_above_output &&
         usage.was_real_directory) {

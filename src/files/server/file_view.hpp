@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "files/server/history_stores.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/output_resolver.hpp"
 #include "files/server/overlay.hpp"
@@ -46,6 +47,7 @@ class FileView {
   TaskStates& get_task_states() { return task_states_; }
   InputRecords& get_records() { return records_; }
   PathHistories& get_histories() { return histories_; }
+  HistoryStores& get_history_stores() { return history_stores_; }
   PathNotes& get_path_notes() { return path_notes_; }
   OutputResolver& get_output_resolver() { return output_resolver_; }
 
@@ -128,6 +130,7 @@ class FileView {
   TaskStates task_states_{options_.private_directory};
   PathNotes path_notes_{*this};
   OutputResolver output_resolver_;
+  HistoryStores history_stores_;
   pid_t issuing_pid_ = 0;
   std::uint64_t skipped_position_ = 0;
   bool has_visible_times_ = true;

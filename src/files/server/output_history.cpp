@@ -60,11 +60,12 @@ OutputChange OutputHistory::describe_launch(const std::string& path, std::uint64
 }
 
 // Only the catalog learns whether the task runs.
-void OutputHistory::record_launch(const std::string& path, OverlayEntry& previous, std::uint64_t position) {
+void OutputHistory::record_launch(const std::string& path, OverlayEntry& previous, const OverlayEntry& launch) {
+  const std::uint64_t position = launch.version - 1;
   const auto entry = entries_.find(path);
   const Entry link = entry != entries_.end() ? entry->second : Entry{};
   const bool is_renamed_original = previous.source == FileSource::original;
-  if (view_.get_options().has_other_machines() &&
+  if (view_.get_options().has_other_machines() && !launch.is_history &&
       (link.source || is_renamed_original || previous.was_original || !previous.location.empty())) {
     add_new_change(describe_launch(path, position));
     HiddenFile& file = hidden_files_[path] = {link.source ? sources_.at(*link.source).content : nullptr, position};
@@ -100,8 +101,7 @@ void OutputHistory::record_change(const std::string& path, OverlayEntry& previou
                                   std::uint64_t position) {
   const bool is_output = change.source == FileSource::output;
   const SourceKey key{change.first_path, change.version};
-  if (is_output && change.first_path == path && !sources_.contains(key))
-    return record_launch(path, previous, change.version - 1);
+  if (is_output && change.first_path == path && !sources_.contains(key)) return record_launch(path, previous, change);
   hidden_files_.erase(path);
   if (!is_output && !holds_output(path)) return;
   Entry new_entry{{path, position}};

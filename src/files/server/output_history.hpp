@@ -86,7 +86,7 @@ class OutputHistory {
   /// Returns the file with `content`, or an empty text if only the catalog has it.
   std::string locate_content(const HiddenContent& content);
   [[nodiscard]] OutputChange describe_launch(const std::string& path, std::uint64_t position) const;
-  void record_launch(const std::string& path, OverlayEntry& previous, std::uint64_t position);
+  void record_launch(const std::string& path, OverlayEntry& previous, const OverlayEntry& launch);
   void add_new_change(OutputChange change);
   [[nodiscard]] bool holds_output(const std::string& path) const;
   [[nodiscard]] bool needs_restoration(const Entry& link);

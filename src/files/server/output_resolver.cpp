@@ -155,6 +155,8 @@ void OutputResolver::resolve_output_for_program(FileState& file, const Access& a
       require_delivery({{}, path, FileSource::output, "", change.first_path, change.version}, access);
   }
   view_.resolve_version(file, false, internal_access);
+  // A history has the members of all its records, which matter only once the program enters it.
+  if (file.is_directory() && view_.get_history_stores().is_history(file.path)) return keep_version(view_, file, {});
   keep_tree(view_, file, {});
   // Its task was skipped. A repeat of that launch must not take a later file for the original.
   if (!file.exists() && overlay_.contains(file.path) && journal_.find_version(file.first_path, 0) == nullptr)

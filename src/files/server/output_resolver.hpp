@@ -55,6 +55,8 @@ class OutputResolver {
   void publish_output_attributes(const FileState& file, const Access& access);
   /// If this is the writer and `directory` belongs to a saved store, passes its members to the other nodes and repeats.
   void publish_store_members(const FileState& directory, const Access& access);
+  /// For the writer. Throws unless the program may use the real file of the output `file`.
+  void require_publication(const FileState& file, const Access& access);
   /// Waits until the writer's machine has the published output `file`.
   void require_delivery(const FileState& file, const Access& access);
 
@@ -81,8 +83,6 @@ class OutputResolver {
     StoreMembers members;
   };
 
-  /// For the writer. Throws unless the program may use the real file of the output `file`.
-  void require_publication(const FileState& file, const Access& access);
   /// For a process without the writer's journal. Waits until the writer has looked at the output `file`.
   [[nodiscard]] std::optional<FileAttributes> find_output_attributes(const FileState& file, const Access& access) const;
   /// Throws RetryRequest, or Error once `access` has waited too long for the writer to use `file`.

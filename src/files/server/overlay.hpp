@@ -19,6 +19,7 @@ struct OverlayEntry {
   bool was_original = false;     ///< Of a removed file.
   std::uint64_t copied_key = 0;  ///< The content key of the original or the output that this file continues, or 0.
   VisibleTime visible_time{};
+  bool is_history = false;  ///< The output is a store of append_fields.
 };
 
 /// The upper layer of a FileView: the paths that this process has changed, or has declared as outputs. Any other path

@@ -63,10 +63,15 @@ std::string TaskOutputs::resolve_program_links(const std::string& path, std::uin
   return has_program_link ? target + path.substr(length) : "";
 }
 
-std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
-                                        bool is_predicated, const Access& access) {
-  OutputDeclaration output{path,         point_count, access.caller.position, is_store, false, access.caller.position,
-                           is_predicated};
+std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, PathDeclaration::Kind kind,
+                                        const Access& access) {
+  const bool is_history = kind == PathDeclaration::Kind::history;
+  const bool is_store = is_history || kind == PathDeclaration::Kind::output_store;
+  const bool is_predicated = kind == PathDeclaration::Kind::predicated_output_file;
+  has_histories_ |= is_history;
+  if (is_history && role_.is_executing) view_.get_history_stores().restore_stores();
+  OutputDeclaration output{path,          point_count, access.caller.position, is_store, false, access.caller.position,
+                           is_predicated, is_history};
   output.visible_time = view_.create_visible_time(get_file_time(), view_.get_records().get_start_time());
   const std::string first_path = format_point_path(path, point_count, 0);
   // A refused launch has had the same positions.
@@ -99,7 +104,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     }
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
-      declared_outputs_.back().point_count == point_count) {
+      declared_outputs_.back().point_count == point_count && declared_outputs_.back().is_history == is_history) {
     declared_outputs_.back().position = output.position;
     declared_outputs_.back().visible_time = output.visible_time;
     declared_outputs_.back().is_new_path = false;
@@ -415,14 +420,20 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     // A fast-forward has used the records of this version, whose real file the epoch may still be restoring.
     const bool is_pending = file.source == FileSource::output && !file.is_kept && !is_loaded &&
                             file.version > view_.get_output_resolver().get_published_position();
-    if (should_keep_versions &&
-        ((is_used && !is_pending) || is_noticeable || is_task_input || file.first_path != file.path))
-      keep_tree(view_, file,
-                {.end_position = output.position,
-                 .expiry_position = output.position,
-                 .needs_content = is_loaded || has_changed_mode});
+    const Retention retention{.end_position = output.position,
+                              .expiry_position = output.position,
+                              .needs_content = is_loaded || has_changed_mode};
+    // The publisher takes the later records out of a history for a repeat, so its members matter only if they are used.
+    const bool is_unentered_history =
+        output.is_history && view_.get_history_stores().is_history(file.path) && !file.is_complete && !is_loaded;
+    if (should_keep_versions && is_unentered_history) {
+      if (file.is_kept) keep_version(view_, file, retention);
+    } else if (should_keep_versions &&
+               ((is_used && !is_pending) || is_noticeable || is_task_input || file.first_path != file.path)) {
+      keep_tree(view_, file, retention);
+    }
     is_observed |= is_noticeable && usages_.is_listed(get_parent_path(file.path));
-    is_observed |= is_used || is_task_input;
+    is_observed |= is_unentered_history ? file.is_kept : is_used || is_task_input;
     if (!should_keep_versions && is_noticeable && !file.is_kept && usages_.use_path(file.path).is_read_by_program)
       replaced_inputs_.emplace_back(file, output.position);
 
@@ -434,7 +445,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     const std::uint64_t last_point =
         is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1;
     add_usage(file, output, output.position + last_point, is_used || is_noticeable || !is_original);
-    overlay_.remove_descendants(file.path);
+    output.is_history ? view_.get_history_stores().add_append(file.path) : overlay_.remove_descendants(file.path);
     add_parent_directories(file.path, output);
     // If the task is skipped, a new rank 0 must remove its own original, whichever file the program has removed.
     if (OverlayEntry removal = overlay_.copy_entry(file.path); output.is_predicated &&
@@ -447,6 +458,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     OverlayEntry change{FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "", file.path,
                         output.position + 1};
     change.visible_time = output.visible_time;
+    change.is_history = output.is_history;
     editor_.set_change(file.path, std::move(change));
   }
   if (should_keep_versions && is_observed) journal_.prepare_sync()();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/path_declarations.hpp"
 #include "files/server/attribute_changes.hpp"
 
 namespace reprise::files {
@@ -16,7 +17,7 @@ class TaskOutputs {
 
   /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
   /// Returns the text of the reply: see Operation::declare_output.
-  std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, bool is_predicated,
+  std::string declare_output(const std::string& path, std::uint64_t point_count, PathDeclaration::Kind kind,
                              const Access& access);
   /// The absolute path of the point at `position`, if it has a symbolic link of the program. The result of
   /// declare_output() covers only the links before "{}". Otherwise an empty text.
@@ -33,6 +34,8 @@ class TaskOutputs {
   /// For the same moment. If the program has created the directory `path`, this records that it lacked the members of
   /// the store at `staging_path`, which a repeat would take for originals.
   void keep_absent_members(const std::string& path, const std::string& staging_path, std::uint64_t position);
+  /// Whether a launch has appended to a history.
+  [[nodiscard]] bool has_histories() const { return has_histories_; }
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
   /// Call this when FileView::published_position has advanced. See publish_predicated_kind().
@@ -55,6 +58,7 @@ class TaskOutputs {
     bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
     bool is_predicated;
+    bool is_history;
     VisibleTime visible_time{};
   };
   struct LaunchTime {
@@ -101,6 +105,7 @@ class TaskOutputs {
   std::set<std::string> store_paths_;        ///< Of the stores that this process has declared while it executed.
   std::deque<LaunchTime> launch_times_;      ///< Of the writer's latest launches with outputs, by position.
   std::set<std::string> unpublished_kinds_;  ///< The paths for publish_predicated_kinds().
+  bool has_histories_ = false;
   bool is_journal_private_ = false;
 };
 

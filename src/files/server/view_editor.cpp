@@ -94,6 +94,7 @@ void ViewEditor::wait_for_linked_outputs(const FileState& file, const Access& ac
 void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
   const bool is_moved = retirement == Retirement::moved;
   wait_for_linked_outputs(file, access);
+  view_.get_history_stores().prepare_change(file.path, access.caller.position);
   directory_attributes_.keep_time(get_parent_path(file.path));
   usages_.set_modification(get_parent_path(file.path), Modification::directory_entries);
   // A further link of a file that stays would be visible to the program.
@@ -586,6 +587,7 @@ void ViewEditor::remove_later_members(const std::string& directory) {
 }
 
 void ViewEditor::install_removal(const std::string& path, const OverlayEntry& change) {
+  if (view_.get_history_stores().is_in_later_store(path)) return;
   // Another file in the place of a removed original is the user's, or one that the program will write again.
   const FileAttributes real = read_attributes(path);
   const bool is_original = real == view_.find_original(path);
@@ -629,7 +631,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       overlay_.set_location(path, path);
     } else if (!change.first_path.empty() && (change.first_path != path || output_history_.has_link(path))) {
       install_version(path);
-    } else if (change.source == FileSource::output && records_.is_resume()) {
+    } else if (change.source == FileSource::output && records_.is_resume() && !change.is_history) {
       restore_ended_output(path, change.version);
     }
   }

@@ -1,11 +1,11 @@
-#include "zarr/chunk_writer.hpp"
+#include "encoding/blosc_chunks.hpp"
 
 #include <blosc.h>
 #include <fmt/format.h>
 
 #include "reprise/error.hpp"
 
-namespace reprise::zarr {
+namespace reprise {
 
 std::string compress_chunk(std::string_view bytes, std::size_t scalar_size) {
   std::string compressed(bytes.size() + BLOSC_MAX_OVERHEAD, '\0');
@@ -17,4 +17,12 @@ std::string compress_chunk(std::string_view bytes, std::size_t scalar_size) {
   return compressed;
 }
 
-}  // namespace reprise::zarr
+std::optional<std::string> decompress_chunk(std::string_view chunk) {
+  std::size_t size = 0;
+  if (blosc_cbuffer_validate(chunk.data(), chunk.size(), &size) != 0) return std::nullopt;
+  std::string bytes(size, '\0');
+  if (blosc_decompress_ctx(chunk.data(), bytes.data(), size, 1) != static_cast<int>(size)) return std::nullopt;
+  return bytes;
+}
+
+}  // namespace reprise

@@ -1,0 +1,117 @@
+#include "cli/history_collector.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "output/local_outputs.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::cli {
+
+HistoryCollector::HistoryCollector(output::BlockReader read_blocks, output::LoopRunner run_loop, Path backup_directory,
+                                   bool has_rank_zero)
+    : read_blocks_(std::move(read_blocks)),
+      run_loop_(std::move(run_loop)),
+      context_{.disk = disk_, .backup_directory = std::move(backup_directory), .is_collection = true},
+      has_rank_zero_(has_rank_zero) {}
+
+void HistoryCollector::add_name(const Path& path, Name name) {
+  Name& last = names_[disk_.resolve_path(path)];
+  if (name.position > last.position || (name.position == last.position && !name.source.empty())) last = std::move(name);
+}
+
+void HistoryCollector::add_entry(storage::OutputRecord entry) {
+  if (const auto& [position, source_path, source_position] = entry.history_change; position != 0)
+    return add_name(entry.path,
+                    {position, source_path.empty() ? "" : disk_.resolve_path(source_path), source_position});
+  copies_[disk_.resolve_path(entry.path)].push_back(std::move(entry));
+}
+
+bool HistoryCollector::has_base(const storage::OutputRecord& base) const {
+  return disk_.exists(Path(base.path) / history::metadata_name) &&
+         history::HistoryStore(disk_, base.path).find_record(history::decode_stamp(base.base_stamp));
+}
+
+void HistoryCollector::add_final_changes(std::span<const files::OutputChange> changes) {
+  for (const files::OutputChange& change : changes) {
+    const Path directory = Path(change.path).parent_path();
+    const Path source = Path(change.source_path).parent_path();
+    const bool is_group_file = Path(change.path).filename() == history::group_name;
+    if (copies_.contains(change.path)) {
+      add_name(change.path, {change.position});
+    } else if (is_group_file && copies_.contains(source)) {
+      add_name(directory, {change.position, source, change.source_position});
+    } else if (is_group_file && names_.contains(directory) && !copies_.contains(directory)) {
+      names_[directory] = {change.position};
+    }
+  }
+}
+
+std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes) {
+  std::multimap<std::uint64_t, std::pair<Path, output::RecordCopies>> generations;  // By the position of their name.
+  std::vector<std::pair<Path, output::RecordCopies>> ended_generations;
+  for (auto& [target, copies] : copies_) {
+    std::ranges::sort(copies, {}, &storage::OutputRecord::position);
+    const output::RecordCopies generation = output::find_generation(copies);
+    const auto name = names_.find(target);
+    if (name == names_.end() || name->second.position <= generation.back().position) {
+      generations.insert({generation.back().position + 1, {target, generation}});
+    } else if (name->second.source.empty() && !has_rank_zero_) {
+      ended_generations.emplace_back(target, generation);
+    }
+  }
+  for (const auto& [target, name] : names_) {
+    const auto copies = copies_.find(name.source);
+    if (copies == copies_.end()) continue;
+    if (const auto generation = output::find_generation(copies->second, name.source_position); !generation.empty())
+      generations.insert({name.position, {target, generation}});
+  }
+  std::uint64_t byte_count = 0;
+  std::vector<std::string> failures;
+  for (const auto& [position, entry] : generations) {
+    try {
+      byte_count += restore_generation(entry.first, entry.second, creation_notes);
+    } catch (const Error& error) {
+      failures.emplace_back(error.what());
+    }
+  }
+  if (!failures.empty()) throw Error(fmt::to_string(fmt::join(failures, "\n")));
+  for (const auto& [target, generation] : ended_generations) remove_generation(target, generation);
+  return byte_count;
+}
+
+std::uint64_t HistoryCollector::restore_generation(const Path& target, output::RecordCopies generation,
+                                                   CreationNotes* creation_notes) {
+  const auto count = output::count_stored_copies(disk_, target, generation, read_blocks_, has_rank_zero_);
+  const output::RecordCopies missing_copies = generation.subspan(count.value_or(0));
+  if (missing_copies.empty()) return 0;
+  if (creation_notes != nullptr) creation_notes->note_directories(target);
+  output::call_with_staging_path(target, [&](const Path& staging_path) {
+    disk_.create_directory(staging_path);
+    if (!count && output::is_whole_store(generation))
+      output::move_store_aside(disk_, target, context_.backup_directory, staging_path);
+    if (creation_notes != nullptr && !disk_.exists(target))
+      creation_notes->note_output(target, staging_path, generation.front().position);
+    history::HistoryWriter writer(context_, target);
+    output::append_copies(disk_, writer, missing_copies, read_blocks_, staging_path,
+                          has_rank_zero_ || disk_.exists(target), run_loop_);
+  });
+  std::uint64_t byte_count = 0;
+  for (const storage::OutputRecord& record : missing_copies) byte_count += record.size;
+  return byte_count;
+}
+
+void HistoryCollector::remove_generation(const Path& target, output::RecordCopies generation) {
+  if (!disk_.exists(target / history::metadata_name) || !output::is_whole_store(generation) ||
+      output::count_stored_copies(disk_, target, generation, read_blocks_) !=
+          history::HistoryStore(disk_, target).get_record_count())
+    return;
+  output::call_with_staging_path(target, [&](const Path& staging_path) {
+    disk_.create_directory(staging_path);
+    output::move_store_aside(disk_, target, context_.backup_directory, staging_path);
+  });
+}
+
+}  // namespace reprise::cli

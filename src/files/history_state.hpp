@@ -1,0 +1,21 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "files/output_change.hpp"
+
+namespace reprise::files {
+
+/// What the file server of rank 0 knows about the stores of append_fields, at the start of an epoch.
+struct HistoryState {
+  std::string directory;  ///< For the publisher. Every rank 0 with this working directory has the same one.
+  std::set<std::uint64_t> successful_epochs;
+  /// An earlier epoch's program had renamed or removed these stores after the checkpoint, and they are back.
+  std::vector<std::string> restored_paths;
+  /// The files that the fast-forward has put into a store before its first record. Each has a `location`.
+  std::vector<OutputChange> program_files;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryState, directory, successful_epochs, restored_paths, program_files)
+
+}  // namespace reprise::files

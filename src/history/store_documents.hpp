@@ -1,0 +1,53 @@
+// The consolidated metadata of a history, or of a staged record: a JSON object with each document by its path.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "platform/disk.hpp"
+
+namespace reprise::history {
+
+inline constexpr const char* time_name = "time";
+inline constexpr const char* metadata_name = ".zmetadata";
+/// Every store has this file, so its links show where the program has moved one.
+inline constexpr const char* group_name = ".zgroup";
+
+using ArrayNames = std::set<std::string>;
+
+/// An array with the leading dimension "time".
+struct RecordArray {
+  std::string name;
+  std::size_t records_per_chunk = 1;
+  std::size_t record_bytes = 0;  ///< Within one chunk, before compression.
+  std::vector<std::string> key_suffixes;
+
+  [[nodiscard]] std::string get_chunk_name(std::size_t record, const std::string& suffix) const;
+  [[nodiscard]] std::size_t get_offset(std::size_t record) const { return record % records_per_chunk * record_bytes; }
+};
+
+/// The layout of the JSON files that Reprise writes.
+std::string format_document(const nlohmann::json& document);
+/// Returns the text of .zmetadata.
+std::string format_documents(const nlohmann::json& documents);
+/// Returns null if the .zmetadata of `store` is malformed.
+nlohmann::json read_documents(Disk& disk, const Path& store);
+
+std::vector<RecordArray> list_record_arrays(const nlohmann::json& documents);
+ArrayNames list_record_array_names(const nlohmann::json& documents);
+std::vector<std::string> list_constant_names(const nlohmann::json& documents);
+/// Returns the paths of the chunks of the constant array `name` within the store.
+std::vector<std::string> list_constant_chunks(const nlohmann::json& documents, const std::string& name);
+
+/// Returns why the values of the record array `name` of `staged_documents` would have another meaning in the store
+/// with `documents`, or nothing.
+std::optional<std::string> find_array_difference(const nlohmann::json& documents,
+                                                 const nlohmann::json& staged_documents, const std::string& name);
+/// The same for the attributes of any array.
+std::optional<std::string> find_attribute_difference(const nlohmann::json& documents,
+                                                     const nlohmann::json& staged_documents, const std::string& name);
+
+}  // namespace reprise::history
