@@ -2,12 +2,14 @@
 //
 // A request has the descriptor of the file, and a JSON object: empty for the file's description, or with the
 // `variable`, `start` and `count` of a box to read. The reply is JSON, the values, or the text of an error.
+// A message with the reader's process id precedes all replies.
 #pragma once
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <array>
+#include <csignal>
 #include <cstdint>
 #include <cstring>
 #include <optional>
@@ -33,7 +35,8 @@ struct MessageHeader {
 
 /// Sends or receives all of `bytes`, and a descriptor in `control` with the first. Returns false if the peer has ended.
 /// The system calls are direct, because the file layer would take them for a task's messages to a child of the program.
-inline bool transfer_bytes(long system_call, int socket, iovec bytes, iovec control = {}) {
+/// Each timeout of `socket` sends SIGCONT to `peer_pid`, since no agent notices that a reader is suspended.
+inline bool transfer_bytes(long system_call, int socket, iovec bytes, iovec control = {}, pid_t peer_pid = 0) {
   while (bytes.iov_len != 0) {
     msghdr message{};
     message.msg_iov = &bytes;
@@ -43,6 +46,7 @@ inline bool transfer_bytes(long system_call, int socket, iovec bytes, iovec cont
     const long size =
         syscall(system_call, socket, &message, system_call == SYS_sendmsg ? MSG_NOSIGNAL : MSG_CMSG_CLOEXEC);
     if (size < 0 && errno == EINTR) continue;
+    if (size < 0 && errno == EAGAIN && peer_pid > 0 && syscall(SYS_kill, peer_pid, SIGCONT) == 0) continue;
     if (size <= 0) return false;
     bytes = {static_cast<char*>(bytes.iov_base) + size, bytes.iov_len - size};
     control = {};
@@ -67,12 +71,14 @@ inline bool send_message(int socket, bool is_error, std::string_view body, int f
          transfer_bytes(SYS_sendmsg, socket, {const_cast<char*>(body.data()), body.size()});
 }
 
-inline std::optional<Message> receive_message(int socket) {
+inline std::optional<Message> receive_message(int socket, pid_t peer_pid = 0) {
   MessageHeader header;
   DescriptorControl control;
-  if (!transfer_bytes(SYS_recvmsg, socket, {&header, sizeof(header)}, {&control, sizeof(control)})) return std::nullopt;
+  if (!transfer_bytes(SYS_recvmsg, socket, {&header, sizeof(header)}, {&control, sizeof(control)}, peer_pid))
+    return std::nullopt;
   Message message{header.is_error != 0, std::string(header.body_size, '\0'), Descriptor(control.descriptor)};
-  if (!transfer_bytes(SYS_recvmsg, socket, {message.body.data(), message.body.size()})) return std::nullopt;
+  if (!transfer_bytes(SYS_recvmsg, socket, {message.body.data(), message.body.size()}, {}, peer_pid))
+    return std::nullopt;
   return message;
 }
 

@@ -17,6 +17,15 @@
 namespace reprise::netcdf {
 namespace {
 
+/// A reader may be killed while it is idle, and its successors while the machine is short of memory.
+constexpr int max_attempt_count = 10;
+constexpr timeval suspension_timeout{1, 0};
+
+struct Reader {
+  Descriptor socket;
+  pid_t pid = 0;  ///< 0 if it has ended at its start.
+};
+
 /// The file layer would treat the reader as a child process of the program, and record it as one of the run's inputs.
 #define REPRISE_LIBC_FUNCTION(name) reinterpret_cast<decltype(&::name)>(dlsym(RTLD_NEXT, #name))
 
@@ -32,12 +41,12 @@ std::string find_reader() {
                           (directory / reader_name).string()));
 }
 
-Descriptor start_reader() {
+Reader start_reader() {
   std::string path = find_reader();
   std::array<int, 2> ends{-1, -1};
   check_system_call(syscall(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   Descriptor own_end(ends[0]);
-  const Descriptor reader_end(ends[1]);
+  Descriptor reader_end(ends[1]);
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
@@ -54,8 +63,15 @@ Descriptor start_reader() {
   REPRISE_LIBC_FUNCTION(posix_spawn_file_actions_destroy)(&actions);
   if (error != 0) throw Error(fmt::format("cannot start {}: {}", path, std::generic_category().message(error)));
   // That process forks the reader and exits, so the program has no further child.
-  TEMP_FAILURE_RETRY(syscall(SYS_wait4, pid, nullptr, 0, nullptr));
-  return own_end;
+  int status = 0;
+  while (TEMP_FAILURE_RETRY(syscall(SYS_wait4, pid, &status, WUNTRACED, nullptr)) == pid && WIFSTOPPED(status))
+    syscall(SYS_kill, pid, SIGCONT);
+  reader_end = Descriptor();
+  check_system_call(
+      syscall(SYS_setsockopt, own_end.get(), SOL_SOCKET, SO_RCVTIMEO, &suspension_timeout, sizeof(suspension_timeout)),
+      "setsockopt");
+  const std::optional<Message> greeting = receive_message(own_end.get());
+  return {std::move(own_end), greeting ? std::stoi(greeting->body) : 0};
 }
 
 #undef REPRISE_LIBC_FUNCTION
@@ -63,25 +79,27 @@ Descriptor start_reader() {
 std::string call_reader(int file, const nlohmann::json& request) {
   struct Connection {
     std::mutex mutex;
-    Descriptor socket;
+    Reader reader;
     pid_t owner = 0;
   };
   static Connection& connection = *new Connection;  // Tasks may still run while static objects are destroyed.
   const std::string body = request.dump();
   const std::scoped_lock lock(connection.mutex);
-  // The second attempt is for a reader that was killed while it was idle.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    if (connection.owner != getpid()) connection.socket = start_reader();
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    if (connection.owner != getpid()) connection.reader = start_reader();
     connection.owner = getpid();
-    const int socket = connection.socket.get();
-    if (auto reply = send_message(socket, false, body, file) ? receive_message(socket) : std::nullopt) {
+    const auto& [socket, pid] = connection.reader;
+    const bool is_sent = pid != 0 && send_message(socket.get(), false, body, file);
+    if (auto reply = is_sent ? receive_message(socket.get(), pid) : std::nullopt) {
       if (reply->is_error) throw Error(reply->body);
       return std::move(reply->body);
     }
     connection.owner = 0;
   }
   throw Error(
-      fmt::format("{} has ended without an answer: the file is corrupt, or libnetcdf cannot be loaded", reader_name));
+      fmt::format("{} has ended without an answer: the file is corrupt, or libnetcdf cannot be loaded, or the machine "
+                  "is out of memory",
+                  reader_name));
 }
 
 }  // namespace

@@ -288,7 +288,9 @@ int main() try {
   dup2(null_device, STDOUT_FILENO);
   dup2(null_device, STDERR_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (chdir("/") == 0 && fork() == 0) reprise::netcdf::serve_requests();
+  const pid_t pid = chdir("/") == 0 ? fork() : -1;
+  if (pid == 0) reprise::netcdf::serve_requests();
+  if (pid > 0) reprise::netcdf::send_message(STDIN_FILENO, false, std::to_string(pid));
   std::_Exit(0);
 } catch (const std::exception&) {
   return 1;
