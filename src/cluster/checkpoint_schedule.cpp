@@ -111,7 +111,9 @@ bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {
 void CheckpointSchedule::handle_commit_request(Duration time) {
   const Duration save_time =
       (time - snapshot_end_time_.value_or(time)) / (has_checkpoint_ ? 1 : first_checkpoint_factor);
-  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * save_time);
+  // One slow checkpoint may have waited for a stalled disk or node, which put no load on the others.
+  const Duration usual_time = std::min(save_time, std::exchange(save_time_, save_time).value_or(save_time));
+  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * usual_time);
 }
 
 void CheckpointSchedule::handle_acknowledgement() {

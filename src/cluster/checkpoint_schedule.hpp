@@ -89,6 +89,7 @@ class CheckpointSchedule {
   Duration earliest_time_;
   std::optional<Duration> request_time_;
   std::optional<Duration> snapshot_end_time_;
+  std::optional<Duration> save_time_;  ///< Of the previous checkpoint.
   LostTimeMeter lost_time_;
 };
 

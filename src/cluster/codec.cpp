@@ -57,6 +57,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, exits, incarnation, is_current
                                    may_have_survivors, state_scope, shared_argument_hash, coordinator_epoch,
                                    failure_domain, stored_membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseDelay, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options, shared_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,

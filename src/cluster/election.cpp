@@ -47,6 +47,8 @@ void Election::handle_message(NodeId peer, const Message& message) {
   if (std::holds_alternative<Join>(message) && !responses_.contains(peer)) send_probe(peer);
   if (const auto* response = std::get_if<ProbeResponse>(&message)) handle_response(peer, *response);
   if (const auto* promise = std::get_if<Promise>(&message)) handle_promise(peer, *promise);
+  const auto* delay = std::get_if<PromiseDelay>(&message);
+  if (delay != nullptr && delay->epoch == proposal_.epoch) delay_times_[peer] = node_.get_time();
 }
 
 void Election::learn_addresses(const ProbeResponse& response) {
@@ -97,7 +99,41 @@ bool Election::has_restarted_node() const {
   return !std::ranges::all_of(responses_, [](const auto& entry) { return entry.second.is_current; });
 }
 
+bool Election::is_waiting_for_disks() const {
+  const auto is_saving = [this](const auto& entry) {
+    return awaited_promises_.contains(entry.first) && node_.get_time() - entry.second < node_.config.failure_timeout;
+  };
+  return std::ranges::any_of(delay_times_, is_saving) && !can_form_epoch(node_.config, responses_, get_wait_time());
+}
+
+void Election::extend_promises() {
+  if (node_.get_time() - prepare_time_ < node_.config.failure_timeout / 2) return;
+  node_.peers.send(get_present_nodes(), PromiseDelay{proposal_.epoch});
+  if (node_.get_time() < report_time_ || !is_waiting_for_disks()) return;
+  report_time_ = node_.get_time() + report_interval;
+  std::vector<std::string> names;
+  for (const NodeId peer : awaited_promises_) {
+    if (names.size() <= max_listed_nodes)
+      names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
+  }
+  RunStatus status = create_status();
+  status.message = fmt::format("waiting for the disks of {} to save the next epoch", fmt::join(names, ", "));
+  node_.log(status.message);
+  node_.host.emit_event(std::move(status));
+}
+
+RunStatus Election::create_status() const {
+  RunStatus status;
+  status.epoch = node_.state.last_epoch;
+  status.state = status.epoch == 0 ? "starting" : "recovering";
+  status.last_acknowledged_position = node_.state.history.acknowledged_task_count;
+  status.spares = get_present_nodes();
+  status.added_nodes = node_.config.added_nodes;
+  return status;
+}
+
 void Election::handle_tick() {
+  if (stage_ == Stage::preparing) extend_promises();
   if (!is_probing()) return;
   ++tick_count_;
   is_quorum_known_ = false;
@@ -133,14 +169,9 @@ void Election::report_missing_nodes() {
   }
   // Voters with empty disks cannot rule out that the removed nodes have returned meanwhile.
   if (names.empty()) names.emplace_back("the removed nodes");
-  RunStatus status;
-  status.epoch = node_.state.last_epoch;
-  status.state = status.epoch == 0 ? "starting" : "recovering";
-  status.last_acknowledged_position = node_.state.history.acknowledged_task_count;
-  status.spares = get_present_nodes();
+  RunStatus status = create_status();
   status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", present_count,
                                voters.size(), fmt::join(names, ", "));
-  status.added_nodes = node_.config.added_nodes;
   if (!unauthenticated_nodes_.empty()) {
     const NodeId peer = *unauthenticated_nodes_.begin();
     if (const std::string cause = find_refusal_cause(node_.platform, node_.config, peer); !cause.empty())
@@ -303,7 +334,7 @@ void Election::start_prepare() {
   responses_.clear();
   node_.peers.send(nodes, Prepare{proposal_.epoch});
   stage_ = Stage::preparing;
-  progress_time_ = node_.get_time();
+  prepare_time_ = progress_time_ = node_.get_time();
 }
 
 std::optional<EpochPlan> Election::process_events() {
@@ -326,6 +357,7 @@ std::optional<EpochPlan> Election::process_events() {
   if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
     return std::nullopt;
   }
+  if (is_waiting_for_disks()) return std::nullopt;
   const RunChoice run = choose_run(node_.config, responses_);
   if (!run.conflict.empty() || run.get_run_id() != chosen_run_id_ ||
       !can_form_epoch(node_.config, responses_, get_wait_time())) {

@@ -45,6 +45,7 @@ class Election {
   void reset_membership(ProbeResponse& response) const;
   [[nodiscard]] bool is_probing_complete() const;
   [[nodiscard]] Duration get_wait_time() const;
+  [[nodiscard]] RunStatus create_status() const;
   void report_missing_nodes();
   // These two return the outcome of a run that cannot start.
   std::optional<Outcome> start_claim();
@@ -52,6 +53,9 @@ class Election {
   /// Returns whether the record in the site's etcd has a newer membership, so that the probing must begin again.
   bool adopt_stored_membership();
   void start_prepare();
+  /// Whether the epoch needs promises that slow disks are still saving. A disk that hangs makes its agent refuse.
+  [[nodiscard]] bool is_waiting_for_disks() const;
+  void extend_promises();
 
   Node& node_;
   Probe probe_;
@@ -60,6 +64,7 @@ class Election {
   Duration start_time_;
   Duration progress_time_;  ///< When the stage began or the last new answer arrived.
   Duration report_time_;
+  Duration prepare_time_{0};
   std::optional<Duration> majority_time_;  ///< Since when a quorum has been present without a newcomer.
   bool has_all_nodes_ = false;             ///< See RunChoice.
   bool is_quorum_known_ = false;           ///< The two members above reflect `responses_`.
@@ -68,6 +73,7 @@ class Election {
   ProbeResponses responses_;
   std::map<NodeId, std::uint32_t> answer_ticks_;
   std::set<NodeId> awaited_promises_;
+  std::map<NodeId, Duration> delay_times_;  ///< Of the last PromiseDelay of some `awaited_promises_`.
   std::set<NodeId> unauthenticated_nodes_;  ///< Their last connection has failed for other credentials.
   std::set<NodeId> refusing_nodes_;         ///< Their machines are up, but run no agent.
   bool are_added_nodes_left_out_ = false;

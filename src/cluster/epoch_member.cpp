@@ -220,7 +220,8 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
       },
       message);
   if (!is_of_epoch) return;
-  if (const auto* failure = std::get_if<Failure>(&message); failure && !failure_) failure_ = *failure;
+  if (const auto* failure = std::get_if<Failure>(&message); failure && !failure_)
+    failure_ = verify_failure(peer, *failure);
   if (peer == parent_) {
     end_silence(parent_silence_);
     // After a partition, an earlier connection may still deliver a state from before this spare's admission.
@@ -235,6 +236,21 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
       ids != nullptr ? add_process_ids(*ids) : handle_relay(*relay);
     }
   }
+}
+
+// A child that hears nothing cannot tell its own fault from its parent's, but the answers of its siblings do.
+Failure EpochMember::verify_failure(NodeId reporter, const Failure& failure) const {
+  const auto child = children_.find(reporter);
+  if (failure.kind != Failure::Kind::node_silent || failure.suspect != node_.config.id || child == children_.end())
+    return failure;
+  const Duration min_time = child->second.subtree.heartbeat_time + node_.config.get_heartbeat_interval() * 3 / 2;
+  const auto has_heard = [&](const auto& entry) { return entry.second.subtree.heartbeat_time >= min_time; };
+  if (child->second.subtree.epoch == 0 || 2 * std::ranges::count_if(children_, has_heard) < std::ssize(children_))
+    return failure;
+  return {failure.epoch, failure.kind, reporter,
+          fmt::format("{} has missed the heartbeats of {}, which other nodes have received", node_.describe(reporter),
+                      node_.describe(failure.suspect)),
+          failure.detection_time};
 }
 
 void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {

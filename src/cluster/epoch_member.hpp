@@ -108,6 +108,8 @@ class EpochMember {
 
  private:
   void send_heartbeat(bool is_periodic, bool is_reply_requested);
+  /// Returns `failure`, or one whose suspect is `reporter`.
+  [[nodiscard]] Failure verify_failure(NodeId reporter, const Failure& failure) const;
   void handle_heartbeat(const Heartbeat& heartbeat);
   void handle_relay(const Relay& relay);
   void flush_diagnostics();

@@ -64,7 +64,10 @@ bool is_node_of_run(const Node& node, const Redirect& redirect) {
 
 EpochSearch::EpochSearch(Node& node) : node_(node) {
   expected_nodes_ = quorum_.list_voters();
-  if (config_.id != 0) postpone_election(config_.failure_timeout);
+  // A resume does not wait for node 0 if that has been removed.
+  const bool is_first_voter = config_.is_resume && !config_.is_restart && expected_nodes_.contains(config_.id) &&
+                              *expected_nodes_.begin() == config_.id;
+  if (config_.id != 0 && !is_first_voter) postpone_election(config_.failure_timeout);
   // In a tree of one level, node 0 is connected to all agents anyway.
   if (config_.target_active_count <= tree_fan_out + 1 || config_.id >= config_.nodes.size()) return;
   SuccessionRequest request = plan_first_succession(config_);
@@ -132,6 +135,8 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
   if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
   if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
   if (const auto* request = std::get_if<SuccessionRequest>(&message)) return handle_succession_request(peer, *request);
+  const auto* delay = std::get_if<PromiseDelay>(&message);
+  if (delay != nullptr && peer == promised_peer_ && delay->epoch == node_.state.promised_epoch) extend_promise();
   if (succession_) succession_->handle_message(peer, message);
   if (election_) election_->handle_message(peer, message);
 }
@@ -149,6 +154,10 @@ void EpochSearch::handle_lost_peer(const Peers::Delivery& loss) {
 void EpochSearch::handle_tick() {
   if (election_) election_->handle_tick();
   if (succession_) succession_->handle_tick();
+  if (promise_version_ && !promised_request_) {
+    node_.peers.send(promised_peer_, PromiseDelay{node_.state.promised_epoch});
+    extend_promise();
+  }
   if (refusal_time_ && (failure_ || !config_.has_launcher)) {
     const NodeId peer = *std::next(refusing_nodes_.begin(), witness_index_++ % refusing_nodes_.size());
     is_end_recorded_ |= has_recorded_end(node_, peer);
@@ -240,6 +249,10 @@ void EpochSearch::promise_epoch(std::uint64_t epoch, NodeId candidate) {
   node_.state.promised_epoch = epoch;
   promised_peer_ = candidate;
   promise_version_ = node_.save_state();
+  extend_promise();
+}
+
+void EpochSearch::extend_promise() {
   promise_expiry_time_ = node_.get_time() + config_.failure_timeout;
   postpone_election(config_.failure_timeout);
 }

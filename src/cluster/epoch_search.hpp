@@ -52,6 +52,8 @@ class EpochSearch {
   void handle_prepare(NodeId peer, const Prepare& prepare);
   void handle_succession_request(NodeId peer, const SuccessionRequest& request);
   void promise_epoch(std::uint64_t epoch, NodeId candidate);
+  /// Keeps this agent from other candidates, and from its own election, for a failure timeout.
+  void extend_promise();
   void send_promise();
   std::optional<EpochPlan> advance_succession();
   std::optional<EpochPlan> advance_election();

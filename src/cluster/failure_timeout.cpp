@@ -13,8 +13,9 @@ constexpr std::uint32_t min_reliable_core_percent = 12;
 
 }  // namespace
 
-FailureTimeout::FailureTimeout(const AgentConfig& config)
-    : config_(config), own_delay_(config.failure_timeout / timeout_per_delay) {}
+FailureTimeout::FailureTimeout(const AgentConfig& config) : config_(config) { reset_delay(); }
+
+void FailureTimeout::reset_delay() { own_delay_ = config_.failure_timeout / timeout_per_delay; }
 
 void FailureTimeout::add_gap(Duration gap) {
   // No timeout would have covered a longer gap, so it is a failure and not a delay.
@@ -26,10 +27,15 @@ void FailureTimeout::handle_tick() { own_delay_ -= own_delay_ / decay_divisor; }
 std::uint32_t FailureTimeout::get_tick_count() const {
   const std::uint32_t max_count = config_.get_heartbeats_per_timeout();
   if (!config_.is_failure_timeout_adaptive) return max_count;
+  // The nodes that are added to a local run share the cores of the earlier ones.
+  const std::size_t initial_count = std::max<std::size_t>(config_.nodes.size(), config_.id + 1);
+  const std::uint32_t core_percent =
+      config_.is_local && !config_.added_nodes.empty()
+          ? std::max<std::size_t>(1, config_.core_percent * initial_count / config_.get_node_count())
+          : config_.core_percent;
   // Many agents that share cores have more outliers. See journal/failure-detection.md.
-  const bool has_outliers = config_.nodes.size() > max_small_run_node_count && config_.core_percent < 100;
-  const std::uint32_t min_count =
-      (has_outliers ? 3 : 2) * std::max(1U, min_reliable_core_percent / config_.core_percent);
+  const bool has_outliers = config_.get_node_count() > max_small_run_node_count && core_percent < 100;
+  const std::uint32_t min_count = (has_outliers ? 3 : 2) * std::max(1U, min_reliable_core_percent / core_percent);
   const auto measured_count = static_cast<std::uint32_t>(
       timeout_per_delay * std::max(own_delay_, remote_delay_) / config_.get_heartbeat_interval() + 1);
   return std::min(std::max(min_count, measured_count), max_count);

@@ -14,6 +14,8 @@ class FailureTimeout {
  public:
   explicit FailureTimeout(const AgentConfig& config);
 
+  /// Returns to the maximum, because the earlier delays no longer apply.
+  void reset_delay();
   /// `gap` is the time between two consecutive messages of one neighbour.
   void add_gap(Duration gap);
   /// `delay` is the highest get_own_delay() that this agent knows among the others.
@@ -28,7 +30,7 @@ class FailureTimeout {
 
  private:
   const AgentConfig& config_;
-  Duration own_delay_;
+  Duration own_delay_{0};
   Duration remote_delay_{0};
 };
 

@@ -384,6 +384,12 @@ struct Promise {
   std::optional<ProbeResponse> response;
 };
 
+/// Extends the timeouts of a promise. An agent sends it to the candidate while its disk saves the promise, and the
+/// candidate to those that have promised while it waits for others.
+struct PromiseDelay {
+  std::uint64_t epoch = 0;
+};
+
 // Succession
 
 /// Asks the members of the epoch before `epoch`, or all nodes of a new run, for a SubtreePromise.
@@ -558,6 +564,6 @@ struct OutcomeRelease {
 using Message =
     std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
                  SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest, SubtreePromise,
-                 OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest, HostList>;
+                 OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest, HostList, PromiseDelay>;
 
 }  // namespace reprise::cluster

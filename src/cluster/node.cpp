@@ -40,6 +40,7 @@ Node::Node(Platform& platform, const AgentConfig& initial_config, Host& host)
     fallback_state = load_own_state(platform.get_disk(), config);
   state.promised_epoch = std::max(state.promised_epoch, config.journal_epoch);
   if (!has_other_host_list(config, state.history.membership)) learn_addresses(state.history.membership.added_nodes);
+  adapt_failure_timeout();
   start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -69,7 +70,14 @@ void Node::learn_addresses(const std::vector<Address>& added_nodes) {
   if (addresses == config.added_nodes) return;
   own_config_.added_nodes = std::move(addresses);
   storage_peers_ = config.list_storage_peers();
+  adapt_failure_timeout();
   host.set_added_nodes(config.added_nodes);
+}
+
+void Node::adapt_failure_timeout() {
+  if (!config.is_failure_timeout_adaptive) return;
+  own_config_.failure_timeout = std::max(config.failure_timeout, get_default_failure_timeout(config.get_node_count()));
+  timeout.reset_delay();
 }
 
 void Node::refresh_addresses(const std::vector<Member>& members) {

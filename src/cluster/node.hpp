@@ -118,6 +118,8 @@ class Node {
 
  private:
   void start_storage_server();
+  /// Gives a run that has grown the timeout of a new run of its size.
+  void adapt_failure_timeout();
 
   std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.

@@ -58,6 +58,18 @@ TEST(EpochMember, ASpareIgnoresAReleaseFromBeforeItsAdmission) {
   });
 }
 
+TEST(EpochMember, AChildDeposesItsParentOnlyIfItsSiblingsHearNothingEither) {
+  for (const Duration sibling_time : {10s, 11s}) {
+    run_member(0, [&](Node& node, EpochMember& member) {
+      member.add_spares({{2, node.incarnation}}, member.get_state().history);
+      member.handle_message(1, SubtreeState{1, 10s, {}, {}});
+      member.handle_message(2, SubtreeState{1, sibling_time, {}, {}});
+      member.handle_message(1, Failure{1, Failure::Kind::node_silent, 0, "silent"});
+      EXPECT_EQ(member.get_failure().value().suspect, sibling_time == 10s ? 0U : 1U);
+    });
+  }
+}
+
 TEST(SpareAdmission, RefusesAnUnknownNodeOnlyAfterAQuorumHasConfirmedTheEpoch) {
   run_member(0, [](Node& node, EpochMember& member) {
     SpareAdmission admission(node, member);

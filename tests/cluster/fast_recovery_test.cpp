@@ -64,6 +64,34 @@ TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
   EXPECT_TRUE(schedule.take_request(29s, 1ms));
 }
 
+TEST(CheckpointSchedule, PausesOnlyAfterTwoSlowCheckpointsInARow) {
+  CheckpointSchedule schedule(0s);
+  const auto save_checkpoint = [&](Duration start_time, Duration save_time) {
+    ASSERT_TRUE(schedule.take_request(start_time, 1ms));
+    schedule.handle_snapshot_end(start_time);
+    schedule.handle_commit_request(start_time + save_time);
+    schedule.handle_acknowledgement();
+  };
+  save_checkpoint(2s, 100ms);
+  save_checkpoint(4s, 25s);
+  save_checkpoint(30s, 10s);
+  EXPECT_FALSE(schedule.take_request(59s, 1ms));
+  EXPECT_TRUE(schedule.take_request(60s, 1ms));
+}
+
+TEST(FailureTimeout, CountsTheNodesThatWereAddedToALocalRun) {
+  AgentConfig config;
+  config.nodes.resize(8);
+  config.is_local = config.is_failure_timeout_adaptive = true;
+  config.core_percent = 25;
+  config.failure_timeout = 10s;
+  FailureTimeout timeout(config);
+  for (int count = 0; count < 100; ++count) timeout.handle_tick();
+  EXPECT_EQ(timeout.get_duration(), 1s);
+  config.added_nodes.resize(342);
+  EXPECT_EQ(timeout.get_duration(), 10s);
+}
+
 TEST(CheckpointSchedule, ShortensTheIntervalWhileFailuresAreFrequent) {
   CheckpointSchedule schedule(0s, 20s);
   EXPECT_FALSE(schedule.take_request(1900ms, 20ms));
