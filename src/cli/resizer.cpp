@@ -62,6 +62,10 @@ void Resizer::drain(const std::vector<NodeId>& nodes) {
   }
 }
 
+void Resizer::send_request(const cluster::MembershipRequest& request) {
+  agents_.send_line(recorder_.get_status().active_nodes.front(), std::string(request_line_prefix) + cluster::encode_line(request));
+}
+
 void Resizer::resize(const UserRequest& request) {
   if (recorder_.get_options().is_sequential) throw std::invalid_argument("a run with --sequential has one node");
   const cluster::RunStatus& status = recorder_.get_status();
@@ -83,6 +87,8 @@ void Resizer::resize(const UserRequest& request) {
   std::ranges::sort(nodes, {},
                     [&](NodeId id) { return std::tuple(id != status.active_nodes.front(), !is_present(id), id); });
   for (; nodes.size() > node_count; nodes.pop_back()) leaving_nodes_.insert(nodes.back());
+  // The start of many local agents delays the running ones, which must first raise their timeouts.
+  if (nodes.size() < node_count) send_request({.expected_node_count = static_cast<std::uint32_t>(node_count)});
   for (std::size_t count = nodes.size(); count < node_count; ++count) {
     const auto reusable =
         std::ranges::find_if(drained_nodes_, [&](NodeId id) { return agents_.is_reusable(id, request); });
@@ -121,10 +127,7 @@ void Resizer::poll_requests() {
   for (const UserRequest& request : take_requests(recorder_.get_options().run_directory)) handle_request(request);
   const std::vector<Address> added_nodes = agents_.list_added_nodes();
   if (leaving_nodes_.empty() && !active_count_ && added_nodes == status.added_nodes) return;
-  agents_.send_line(status.active_nodes.front(),
-                    std::string(request_line_prefix) +
-                        cluster::encode_line(cluster::MembershipRequest{
-                            {leaving_nodes_.begin(), leaving_nodes_.end()}, active_count_, added_nodes}));
+  send_request({{leaving_nodes_.begin(), leaving_nodes_.end()}, active_count_, added_nodes});
   if (active_count_ == status.active_nodes.size() && leaving_nodes_.empty()) active_count_.reset();
 }
 

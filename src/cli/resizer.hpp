@@ -48,6 +48,7 @@ class Resizer {
  private:
   void handle_request(const UserRequest& request);
   void drain(const std::vector<NodeId>& nodes);
+  void send_request(const cluster::MembershipRequest& request);
   void resize(const UserRequest& request);
   /// Ends the wait for the nodes that have joined, and drains those that cannot.
   void update_starting_nodes();

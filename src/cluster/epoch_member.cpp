@@ -173,6 +173,7 @@ void EpochMember::update_standbys(const CommitRecord& record) {
 
 void EpochMember::apply_state(EpochState state) {
   node_.learn_addresses(state.history.membership.added_nodes);
+  node_.adapt_failure_timeout(state.history.expected_node_count);
   node_.peers.send(get_child_ids(), state);
   const EpochState previous = std::exchange(state_, std::move(state));
   node_.state.history = state_.history;

@@ -14,8 +14,9 @@ class FailureTimeout {
  public:
   explicit FailureTimeout(const AgentConfig& config);
 
-  /// Returns to the maximum, because the earlier delays no longer apply.
-  void reset_delay();
+  /// Returns to the maximum timeout, because the earlier delays no longer apply.
+  void set_node_count(std::size_t node_count);
+  [[nodiscard]] std::size_t get_node_count() const { return node_count_; }
   /// `gap` is the time between two consecutive messages of one neighbour.
   void add_gap(Duration gap);
   /// `delay` is the highest get_own_delay() that this agent knows among the others.
@@ -30,6 +31,7 @@ class FailureTimeout {
 
  private:
   const AgentConfig& config_;
+  std::size_t node_count_ = 0;
   Duration own_delay_{0};
   Duration remote_delay_{0};
 };

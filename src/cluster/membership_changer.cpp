@@ -34,6 +34,11 @@ void MembershipChanger::handle_request(const MembershipRequest& request) {
   for (const Address& address : request.added_nodes) {
     if (std::ranges::count(requested_nodes_, address) == 0) requested_nodes_.push_back(address);
   }
+  if (request.expected_node_count > state_.history.expected_node_count) {
+    EpochState state = state_;
+    state.history.expected_node_count = request.expected_node_count;
+    member_.apply_state(std::move(state));
+  }
   if (request.active_count && request.active_count != state_.history.requested_active_count) {
     EpochState state = state_;
     state.history.requested_active_count = request.active_count;

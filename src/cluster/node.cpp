@@ -40,7 +40,7 @@ Node::Node(Platform& platform, const AgentConfig& initial_config, Host& host)
     fallback_state = load_own_state(platform.get_disk(), config);
   state.promised_epoch = std::max(state.promised_epoch, config.journal_epoch);
   if (!has_other_host_list(config, state.history.membership)) learn_addresses(state.history.membership.added_nodes);
-  adapt_failure_timeout();
+  adapt_failure_timeout(config.get_node_count());
   start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -70,14 +70,14 @@ void Node::learn_addresses(const std::vector<Address>& added_nodes) {
   if (addresses == config.added_nodes) return;
   own_config_.added_nodes = std::move(addresses);
   storage_peers_ = config.list_storage_peers();
-  adapt_failure_timeout();
+  adapt_failure_timeout(config.get_node_count());
   host.set_added_nodes(config.added_nodes);
 }
 
-void Node::adapt_failure_timeout() {
-  if (!config.is_failure_timeout_adaptive) return;
-  own_config_.failure_timeout = std::max(config.failure_timeout, get_default_failure_timeout(config.get_node_count()));
-  timeout.reset_delay();
+void Node::adapt_failure_timeout(std::size_t node_count) {
+  if (!config.is_failure_timeout_adaptive || node_count <= timeout.get_node_count()) return;
+  own_config_.failure_timeout = std::max(config.failure_timeout, get_default_failure_timeout(node_count));
+  timeout.set_node_count(node_count);
 }
 
 void Node::refresh_addresses(const std::vector<Member>& members) {
@@ -97,6 +97,7 @@ Quorum Node::get_quorum() const {
 
 void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   learn_addresses(epoch.history.membership.added_nodes);
+  adapt_failure_timeout(epoch.history.expected_node_count);
   if (!epoch.history.commands.empty()) command_id = epoch.history.commands.back().id;
   Disk& disk = platform.get_disk();
   const bool is_same_run = state.history.run_id == epoch.history.run_id;

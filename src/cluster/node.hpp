@@ -50,6 +50,8 @@ class Node {
                                                             const RunHistory& history) const;
   /// Adopts the Membership::added_nodes of the host list of `config`.
   void learn_addresses(const std::vector<Address>& added_nodes);
+  /// Gives a run that grows to `node_count` nodes the timeout of a new run of that size.
+  void adapt_failure_timeout(std::size_t node_count);
   /// Looks up the host names of those `members` again whose agents are new since this one's first epoch.
   void refresh_addresses(const std::vector<Member>& members);
   /// That of the membership in `state`, or of the host list if that does not apply.
@@ -118,8 +120,6 @@ class Node {
 
  private:
   void start_storage_server();
-  /// Gives a run that has grown the timeout of a new run of its size.
-  void adapt_failure_timeout();
 
   std::vector<StoragePeer> storage_peers_ = config.list_storage_peers();
   std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.

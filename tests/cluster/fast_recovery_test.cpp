@@ -88,7 +88,8 @@ TEST(FailureTimeout, CountsTheNodesThatWereAddedToALocalRun) {
   FailureTimeout timeout(config);
   for (int count = 0; count < 100; ++count) timeout.handle_tick();
   EXPECT_EQ(timeout.get_duration(), 1s);
-  config.added_nodes.resize(342);
+  timeout.set_node_count(350);
+  for (int count = 0; count < 100; ++count) timeout.handle_tick();
   EXPECT_EQ(timeout.get_duration(), 10s);
 }
 

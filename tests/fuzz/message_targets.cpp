@@ -164,12 +164,13 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
   start.state.checkpoint = {"record", {6, "partial line"}};
   start.state.history.recoveries.emplace_back();
   start.state.metadata_store.members.emplace_back();
+  const AgentMessage config(std::in_place_type<ProgramConfig>);
   return {cluster::encode(cluster::Message(std::in_place_index<Indices>))...,
           cluster::encode(cluster::Message(start)),
           cluster::encode(cluster::Message(cluster::Promise{1, cluster::ProbeResponse{}})),
           decode_base64(cluster::encode_line(cluster::Event(cluster::OutputLines{1, {"line"}}))),
           serialize(AgentMessage(ProgramCommand{.is_demoted = true})),
-          serialize(AgentMessage(ProgramConfig{})),
+          serialize(config),
           serialize(nlohmann::json::array({4, {{"node_index", 1}, {"name", "stream"}, {"content", "text"}}}))};
 }
 
