@@ -63,7 +63,8 @@ void Resizer::drain(const std::vector<NodeId>& nodes) {
 }
 
 void Resizer::send_request(const cluster::MembershipRequest& request) {
-  agents_.send_line(recorder_.get_status().active_nodes.front(), std::string(request_line_prefix) + cluster::encode_line(request));
+  agents_.send_line(recorder_.get_status().active_nodes.front(),
+                    std::string(request_line_prefix) + cluster::encode_line(request));
 }
 
 void Resizer::resize(const UserRequest& request) {

@@ -30,8 +30,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
     parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
     command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash, argument_hash,
-    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count, expected_node_count,
-    directory_hashes, former_coordinators, output_epoch, output_position, output_host, interrupted_selection)
+    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count,
+    expected_node_count, directory_hashes, former_coordinators, output_epoch, output_position, output_host,
+    interrupted_selection)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)

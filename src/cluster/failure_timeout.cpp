@@ -15,7 +15,10 @@ constexpr std::uint32_t min_reliable_core_percent = 12;
 
 FailureTimeout::FailureTimeout(const AgentConfig& config) : config_(config) { set_node_count(config.nodes.size()); }
 
-void FailureTimeout::set_node_count(std::size_t node_count) { node_count_ = node_count; own_delay_ = config_.failure_timeout / timeout_per_delay; }
+void FailureTimeout::set_node_count(std::size_t node_count) {
+  node_count_ = node_count;
+  own_delay_ = config_.failure_timeout / timeout_per_delay;
+}
 
 void FailureTimeout::add_gap(Duration gap) {
   // No timeout would have covered a longer gap, so it is a failure and not a delay.
@@ -29,10 +32,9 @@ std::uint32_t FailureTimeout::get_tick_count() const {
   if (!config_.is_failure_timeout_adaptive) return max_count;
   // The nodes that are added to a local run share the cores of the earlier ones.
   const std::size_t initial_count = std::max<std::size_t>(config_.nodes.size(), config_.id + 1);
-  const std::uint32_t core_percent =
-      config_.is_local && node_count_ > initial_count
-          ? std::max<std::size_t>(1, config_.core_percent * initial_count / node_count_)
-          : config_.core_percent;
+  const std::uint32_t core_percent = config_.is_local && node_count_ > initial_count
+                                         ? std::max<std::size_t>(1, config_.core_percent * initial_count / node_count_)
+                                         : config_.core_percent;
   // Many agents that share cores have more outliers. See journal/failure-detection.md.
   const bool has_outliers = node_count_ > max_small_run_node_count && core_percent < 100;
   const std::uint32_t min_count = (has_outliers ? 3 : 2) * std::max(1U, min_reliable_core_percent / core_percent);

@@ -155,7 +155,7 @@ struct RunHistory : RunIdentity {
   std::map<NodeId, std::uint64_t> directory_hashes{};     ///< Node::hash_directories() of the drained listed nodes.
   std::set<NodeId> former_coordinators{};                 ///< Since `first_epoch`. They have delivered some outputs.
   std::optional<std::uint32_t> requested_active_count{};  ///< By `reprise resize`.
-  std::uint32_t expected_node_count = 0;  ///< The highest of any MembershipRequest.
+  std::uint32_t expected_node_count = 0;                  ///< The highest of any MembershipRequest.
   std::uint32_t grown_active_count = 0;  ///< The most members at the join of a machine, without the command's spares.
 
   [[nodiscard]] std::uint32_t get_target_active_count(const AgentConfig& config) const {
@@ -541,7 +541,7 @@ struct FileNotes {
 struct MembershipRequest {
   std::vector<NodeId> drained_nodes{};
   std::optional<std::uint32_t> active_count{};
-  std::vector<Address> added_nodes{};  ///< They get their ids in this order.
+  std::vector<Address> added_nodes{};     ///< They get their ids in this order.
   std::uint32_t expected_node_count = 0;  ///< Once the agents that are being started have joined.
 };
 /// A member's answer to the MembershipRequest of a `joining_node`, with the AgentConfig members of the same names.
