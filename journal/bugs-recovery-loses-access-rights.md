@@ -15,6 +15,10 @@ Cases: admin-recovery-makes-files-world-readable, rights-recovery-keeps-groups-a
 The replaced file still decides where only the user can have changed it. The writer leaves a note when the program changes the attributes at a path or reuses it, and then the copy's own rights count.
 Exclusively created files get no note, since a program may use a new name in each step, so they always keep the copy's rights.
 
+**A regression** (access-recovery-drops-group-of-copy, access-recovery-drops-group-of-copied-output; a model acting as a tester). A placeholder had no group and no ACL, `cp -p` passed that on, and the
+installation now trusted the copy. A placeholder has the rights of its source. The same tester found that an installation could not write to a read-only directory below a renamed one
+(access-renamed-read-only-directory-blocks-resume); it is writable meanwhile.
+
 If a group cannot be set, the copy's own group gets only the permissions of other users. If the node's disk has no ACLs, the mode is limited by the real directory's default ACL.
 
 **Cost.** About five system calls for each file that a node other than rank 0 creates, and one note for each reused path.

@@ -53,6 +53,7 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   writer_.flush_remainder();
   file_->sync();
   file_->close();
+  if (!pack_.id.is_output()) disk_.share_with_project(temporary_path_);
   disk_.rename(temporary_path_, final_path_);
   file_.reset();
   disk_.sync_directory(final_path_.parent_path());
@@ -61,7 +62,9 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
 
 void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source) {
   open_pack_file(disk, source, pack);
-  disk.rename(source, directory / format_file_name(pack));
+  const Path path = directory / format_file_name(pack);
+  disk.rename(source, path);
+  if (!pack.id.is_output()) disk.share_with_project(path);
   disk.sync_directory(directory);
 }
 

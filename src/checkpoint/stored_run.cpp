@@ -44,14 +44,18 @@ auto StoredRun::read_any_copy(const Pack& pack, const Function& read_copy) const
   holder_directories.reserve(pack.holders.size());
   for (const NodeId holder : pack.holders)
     holder_directories.push_back(directory_ / fmt::format("node-{}/checkpoints", holder));
+  std::string denial;
   for (const auto* directories : {&std::as_const(holder_directories), &pack_directories_}) {
     for (const Path& directory : *directories) {
       try {
         return read_copy(directory);
-      } catch (const std::runtime_error&) {  // This copy is missing or corrupt.
+      } catch (const std::system_error& error) {
+        if (error.code() == std::errc::permission_denied) denial = error.what();
+      } catch (const std::runtime_error&) {  // This copy is corrupt.
       }
     }
   }
+  if (!denial.empty()) throw Error(denial + "; the owner of the run can share it with chmod -R g+rX");
   throw Error(fmt::format(
       "{} has no intact copy of the checkpoint file {}, which nodes {} stored. Copy the directories of nodes on other "
       "machines there, or name the run's --checkpoint-directory. If the run is active, a newer checkpoint may have "

@@ -33,6 +33,9 @@ inline constexpr std::string_view hidden_name_prefix = ".reprise-";
 
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
 
+/// See Operation::report_later_task.
+inline constexpr std::uint64_t unknown_writer = max_position - 1;
+
 inline constexpr std::uint64_t unknown_size = ~std::uint64_t{0};
 
 /// The server sets this with F_SETSIG on each open file that it passes to code outside tasks, which tells those from
@@ -120,7 +123,7 @@ enum class Operation : std::uint8_t {
   check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
-  /// A task writes to `directories[0]`, which the task at the position `value` has opened or last written to.
+  /// A task writes to `directories[0]`, which the task at the position `value` has opened or last written to. With `unknown_writer`, it is the first write.
   report_later_task,
   /// Precedes a change of the attributes of `directories[0]`, or of its content if `flags` is 1.
   prepare_write,

@@ -100,6 +100,11 @@ mode_t compute_creation_mode(const std::string& directory, mode_t mode, mode_t m
   return acl.empty() ? mode & ~mask : restrict_acl(acl, mode);
 }
 
+bool is_shared_directory(const std::string& directory) {
+  return (read_entry_status(directory + '/').st_mode & S_ISGID) != 0 ||
+         !read_extended_attribute(directory + '/', default_acl_name).empty();
+}
+
 void inherit_access_rights(const std::string& directory, const std::string& path, mode_t mode, mode_t mask) {
   const struct stat parent = read_entry_status(directory + '/');
   const struct stat status = read_entry_status(path);

@@ -13,6 +13,9 @@ namespace reprise {
 /// of `directory` replaces the umask.
 mode_t compute_creation_mode(const std::string& directory, mode_t mode, mode_t mask);
 
+/// Whether `directory` passes a group or an ACL on to its entries, as that of a project does.
+bool is_shared_directory(const std::string& directory);
+
 /// Gives `path` the access rights that it would have if a process with the umask `mask` had created it in `directory`
 /// with `mode`.
 void inherit_access_rights(const std::string& directory, const std::string& path, mode_t mode, mode_t mask);

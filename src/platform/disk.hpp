@@ -102,6 +102,8 @@ class Disk {
   virtual std::uint32_t get_creation_mode(const Path& /*directory*/) { return 0; }
   /// Gives `destination` the group, the ACLs and the mode of `source`.
   virtual void copy_access_rights(const Path& /*source*/, const Path& /*destination*/) {}
+  /// If the private file `path` is in the directory of a project, gives it the group permissions of a new file there.
+  virtual void share_with_project(const Path& /*path*/) {}
   /// Gives a file that was moved to `path` the group, the ACL and the mode of a new one there.
   virtual void inherit_access_rights(const Path& /*path*/) {}
   /// The parent must exist. Does nothing if the directory exists.

@@ -187,6 +187,10 @@ class SystemDisk final : public Disk {
   void copy_access_rights(const Path& source, const Path& destination) override {
     reprise::copy_access_rights(source, destination);
   }
+  void share_with_project(const Path& path) override {
+    const Path directory = path.parent_path();
+    if (is_shared_directory(directory)) ::chmod(path.c_str(), get_creation_mode(directory) & ~S_IRWXO);
+  }
   void inherit_access_rights(const Path& path) override {
     reprise::inherit_access_rights(path.parent_path(), path, DEFFILEMODE, DEFFILEMODE & ~get_default_mode());
   }

@@ -10,11 +10,11 @@ DescriptorTable<std::uint64_t> writer_positions;
 
 }  // namespace
 
-void watch_later_tasks(int descriptor, const ServerCall& reply) {
+void watch_later_tasks(int descriptor, const ServerCall& reply, bool may_seek) {
   if (!DescriptorTable<std::uint64_t>::contains(descriptor)) return;
   const bool is_watched = reply.is_task_file && is_in_task();
   if (is_watched || writer_positions[descriptor] != 0)
-    writer_positions[descriptor] = is_watched ? describe_caller().position + 1 : 0;
+    writer_positions[descriptor] = !is_watched ? 0 : may_seek ? unknown_writer + 1 : describe_caller().position + 1;
 }
 
 void report_later_task(int descriptor) {

@@ -5,8 +5,9 @@
 
 namespace reprise::files {
 
-/// Call this for each `descriptor` that results from `reply`.
-void watch_later_tasks(int descriptor, const ServerCall& reply);
+/// Call this for each `descriptor` that results from `reply`. With `may_seek`, only the offset of its first write tells
+/// whether the task appends, so that write is reported too.
+void watch_later_tasks(int descriptor, const ServerCall& reply, bool may_seek = false);
 /// Call this before a write. Tells the server if another task has opened `descriptor`, once for each task.
 void report_later_task(int descriptor);
 

@@ -32,7 +32,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
 /// Follows the call for a direct `reply`, and marks an input as the server marks those of the view. Returns
 /// `descriptor`.
 int finish_direct_open(const ServerCall& reply, int descriptor, int flags) {
-  watch_later_tasks(descriptor, reply);
+  watch_later_tasks(descriptor, reply, (flags & (O_TRUNC | O_APPEND | O_EXCL)) == 0);
   if (descriptor >= 0 && reply.value != 0)
     const ServerCall confirmation(Operation::confirm_fifo_open, {descriptor}, flags);
   if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;

@@ -42,7 +42,7 @@ const std::string* AttributeChanges::find_placeholder(const FileState& file) {
   const FileAttributes* first = find_first_attributes(file);
   if (first == nullptr || real_keys_.contains(key)) return editor_.get_private_files().find_pinned_placeholder(key);
   return &editor_.get_private_files().get_placeholder(
-      key, {file.kind, first->mode, file.size, first->modification_time}, true);
+      key, file, {file.kind, first->mode, file.size, first->modification_time}, true);
 }
 
 FileAttributes AttributeChanges::get_attributes(const FileState& file) {
@@ -84,7 +84,7 @@ std::string AttributeChanges::prepare_change(const FileState& file, const Access
   view_.get_usages().set_modification(file.first_path, Modification::attributes);
   has_changed_outputs_ |= file.source == FileSource::output;
   if (!view_.get_role().is_writer() || file.location.empty())
-    return editor_.get_private_files().get_placeholder(key, attributes, true);
+    return editor_.get_private_files().get_placeholder(key, file, attributes, true);
   editor_.get_real_files().check_epoch();
   if (find_first_attributes(file) == nullptr) journal_.add_first_attributes(file.first_path, key, attributes);
   editor_.get_private_files().remove_placeholder(key);

@@ -11,6 +11,7 @@
 #include "files/server/local_file_system.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/file_hash.hpp"
+#include "platform/access_rights.hpp"
 
 namespace reprise::files {
 namespace {
@@ -29,6 +30,23 @@ std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint6
   if (file.get() < 0 || read_attributes(file).size < size) return std::nullopt;
   const std::uint64_t byte_count = std::min(size, hashed_prefix_bytes);
   return hash_file_range(file.get(), size - byte_count, byte_count, 0);
+}
+
+/// Whether the members of a project can read the checkpoints in `directory`, but not the file `location` at `path`.
+bool is_hidden_from_project(const std::string& directory, const std::string& path, const std::string& location) {
+  struct stat project {};
+  if (!is_shared_directory(directory) || (get_system_disk().get_creation_mode(directory) & S_IRGRP) == 0 ||
+      stat(directory.c_str(), &project) != 0)
+    return false;
+  const auto denies = [&](const std::string& entry, mode_t permission) {
+    struct stat status {};
+    stat(entry.c_str(), &status);
+    return (status.st_mode & (status.st_gid == project.st_gid ? permission << 3U : permission)) == 0;
+  };
+  for (std::string parent = get_parent_path(path); !is_within(directory, parent); parent = get_parent_path(parent)) {
+    if (denies(parent, S_IXOTH)) return true;
+  }
+  return denies(location, S_IROTH);
 }
 
 [[noreturn]] void refuse_prefix(const std::string& name, std::uint64_t size) {
@@ -230,6 +248,10 @@ void CopiedFiles::record_content(const std::string& path, WriterRecords::Prefix&
   if (!has_kept_content(original) || !is_on_local_file_system(get_parent_path(path) + '/') ||
       original.size != prefix.size || hash_prefix(original.location, prefix.size) != prefix.hash) {
     return;
+  }
+  // The journal is beside the checkpoints if those have a directory of their own.
+  for (const std::string& directory : {options_.run_directory, get_parent_path(options_.journal_parent_directory)}) {
+    if (is_hidden_from_project(directory, path, original.location)) return;
   }
   prefix.content = read_bytes(open_path(original.location, O_RDONLY));
   prefix.content.resize(prefix.size);

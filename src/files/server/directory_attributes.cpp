@@ -36,6 +36,8 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
     if (!restore_directory_rights(view_, path, proxy) && !has_link_above(path)) copy_access_rights(path, proxy);
     chmod(proxy.c_str(), mode);
     original_proxies_.insert(proxy);
+  } else if (directory.source == FileSource::output) {
+    copy_access_rights(path, proxy, directory.mode | S_IRWXU);
   } else if (directory.source == FileSource::program) {  // It is above an output.
     const pid_t pid = view_.get_issuing_pid();
     inherit_rights(path, proxy, ACCESSPERMS, read_creation_mask(pid != 0 ? pid : getpid()) & ~S_IRWXU);
@@ -164,7 +166,13 @@ void DirectoryAttributes::install_directory(const std::string& path) {
   const KeptVersion* original = journal_.find_version(path, 0);
   const bool is_foreign =
       original != nullptr && original->epoch == view_.get_role().epoch && private_files_.find_proxy(path) != nullptr;
-  if (!is_new && !is_foreign && !view_.get_path_notes().has_rights_change(path)) return real_files_.check_epoch();
+  if (!is_new && !is_foreign && !view_.get_path_notes().has_rights_change(path)) {
+    real_files_.check_epoch();
+    // The program may have renamed a read-only directory.
+    const mode_t mode = read_attributes(path).mode;
+    if ((mode & S_IRWXU) != S_IRWXU && chmod(path.c_str(), mode | S_IRWXU) == 0) final_modes_.try_emplace(path, mode);
+    return;
+  }
   const std::string& proxy = get_proxy(view_.resolve_path(path, false, internal_access));
   real_files_.create_directory(path, S_IRWXU);
   copy_access_rights(proxy, path, read_attributes(proxy).mode | S_IRWXU);

@@ -265,8 +265,7 @@ FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const 
   if (!reply.is_task_file) return reply;
   if ((flags & O_TRUNC) != 0) {
     task_appends_.prepare_truncation(file.path);
-  } else if ((flags & O_APPEND) != 0 || ((flags & O_EXCL) == 0 && !file.exists())) {
-    // A repeat of the task that creates the file finds it, and may then append.
+  } else if ((flags & O_APPEND) != 0) {
     task_appends_.record_append(file.path, access.caller.position);
   }
   return reply;
@@ -277,8 +276,9 @@ bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint6
   const std::string path = fs::read_symlink(descriptor_path);
   if (!overlay_.has_source(path, FileSource::task)) return false;
   // A write at a given offset is the same in a repeat.
-  if (read_offset(descriptor_path) == read_attributes(path).size)
-    task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
+  if (read_offset(descriptor_path) != read_attributes(path).size) return true;
+  previous_position == unknown_writer ? task_appends_.record_append(path, access.caller.position)
+    : task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
   return true;
 }
 
@@ -326,7 +326,7 @@ Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const A
                                   !editor_.get_private_files().has_placeholder(view_.get_content_key(file));
   if ((!may_move || has_final_location) && !file.location.empty())
     return open_location(attributes_.locate_changed_file(locate_real_output(view_, file, is_task(access))), flags);
-  return open_path(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file), flags);
+  return open_path(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file, file), flags);
 }
 
 Descriptor FileCalls::open_content(const FileState& file, int flags) {
@@ -555,7 +555,10 @@ bool FileCalls::take_staged_mode(const std::string& staging_path) {
 
 void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access) {
   if (is_task(access)) return add_staged_mode(fs::read_symlink(descriptor_path));
-  editor_.record_rights_change(fs::read_symlink(descriptor_path));
+  const std::string location = fs::read_symlink(descriptor_path);
+  editor_.record_rights_change(location);
+  if (std::error_code ignored; fs::is_directory(descriptor_path, ignored))
+    editor_.add_directory_change(editor_.get_private_files().translate_proxy(location), access);
   if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)
     record_mode(find_open_file(*file, internal_access), mode, access);
 }
@@ -625,7 +628,7 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   if (separation == Separation::shared_lock && file.size > max_lock_file_bytes &&
       private_files.find_pinned_placeholder(key) == nullptr)
     return {.value = 1};
-  const std::string location = is_lock ? private_files.get_placeholder(key, attributes_.get_attributes(file), true)
+  const std::string location = is_lock ? private_files.get_placeholder(key, file, attributes_.get_attributes(file), true)
                                        : attributes_.prepare_change(file, access);
   // The placeholder of a deferred descriptor gets its content at the first read, for which the writer keeps that.
   if (read_file_id(location) == id && (role_.is_writer() || deferred_files_.contains(id))) return {};
@@ -758,6 +761,7 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   if (file.is_directory() && is_changing) {
     wait_for_outputs_below(view_, file, access);
     editor_.get_directory_attributes().prepare_mode_change(file);
+    editor_.add_directory_change(file.path, access);
   }
   if (file.is_directory())
     return {.descriptor = open_directory(file, O_PATH, access),
@@ -886,7 +890,7 @@ std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std:
   } catch (const RetryRequest&) {
     if (source != FileSource::output || !view_.get_output_resolver().is_published_for_reader(path, access)) throw;
     const FileState file{read_attributes(path), path, source, "", path, change->version};
-    return read_attributes(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file)).inode;
+    return read_attributes(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file, file)).inode;
   } catch (const std::system_error&) {  // The look-up would fail too.
     return 0;
   }

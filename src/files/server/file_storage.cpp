@@ -10,6 +10,7 @@
 #include "files/server/kept_directories.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/version_retention.hpp"
+#include "platform/access_rights.hpp"
 
 namespace reprise::files {
 namespace {
@@ -22,6 +23,15 @@ constexpr std::size_t max_removed_proxy_count = 4096;
 
 [[noreturn]] void throw_creation_error(const std::string& location, int error) {
   throw_disk_error(error, fmt::format("cannot create {}: {}", location, std::strerror(error)));
+}
+
+/// Gives `location` the group and the ACL of the original or output `file`, which `cp -p` passes on, and `mode`.
+void copy_version_rights(const FileState& file, const std::string& location, mode_t mode) {
+  for (const std::string& source : {file.location, file.path, file.first_path}) {
+    if (read_attributes(source).kind == FileKind::regular) return copy_access_rights(source, location, mode);
+  }
+  inherit_access_rights(get_parent_path(file.first_path), location, mode, 0);
+  chmod(location.c_str(), mode);
 }
 
 }  // namespace
@@ -101,7 +111,7 @@ std::string PrivateFiles::translate_proxy(const std::string& location) const {
   return path == paths_by_proxy_.end() ? location : path->second;
 }
 
-const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin) {
+const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileState& source, const FileAttributes& file, bool should_pin) {
   if (!placeholders_.contains(key)) {
     for (; recent_keys_.size() >= max_placeholder_count; recent_keys_.pop_front()) {
       const auto oldest = placeholders_.find(recent_keys_.front());
@@ -110,6 +120,7 @@ const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAt
     }
     const std::string location = allocate_location();
     create_placeholder(location, file);
+    copy_version_rights(source, location, file.mode);
     placeholders_[key] = {location, file};
     recent_keys_.push_back(key);
   }
@@ -146,7 +157,8 @@ const std::string* PrivateFiles::fill_placeholder(std::uint64_t key, const FileS
     const FileAttributes attributes = read_attributes(placeholder.location);
     const Descriptor content = open_location(file, O_RDONLY);
     chmod(placeholder.location.c_str(), S_IRUSR | S_IWUSR);
-    copy_open_file(content, open_path(placeholder.location, O_WRONLY), file.path);
+    // The program may have changed the rights of a pinned one.
+    copy_open_file(content, open_path(placeholder.location, O_WRONLY), file.path, !placeholder.is_pinned);
     set_attributes(placeholder.location, attributes);
     require_unchanged(file, read_attributes(content));
   }

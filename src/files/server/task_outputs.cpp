@@ -245,8 +245,7 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
   bool is_obstructed = false;
   for (const std::string& whole_path : {path, resolved_path}) {
     for (std::string prefix = whole_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
-      const OverlayEntry* change = overlay_.find_entry(prefix);
-      if (change != nullptr) end_position = std::max(end_position, change->end_position);
+      end_position = std::max(end_position, editor_.get_end_position(prefix));
       if (!journal.get_versions().contains(prefix)) continue;
       if (is_writer) journal.clear_temporary_flag(prefix);  // A recovery does not write the output again.
       // A failed epoch may have left another kind of file.

@@ -165,12 +165,24 @@ void ViewEditor::record_rights_change(const std::string& path) {
   if (role_.is_writer() && change != nullptr && !change->is_temporary) path_notes_.record_rights_change(path);
 }
 
+void ViewEditor::add_directory_change(const std::string& path, const Access& access) {
+  directory_end_positions_[path] = end_position_ = access.caller.position + 1;
+}
+
+std::uint64_t ViewEditor::get_end_position(const std::string& path) const {
+  const OverlayEntry* change = overlay_.find_entry(path);
+  const auto position = directory_end_positions_.find(path);
+  return std::max(change != nullptr ? change->end_position : 0,
+                  position != directory_end_positions_.end() ? position->second : 0);
+}
+
 void ViewEditor::mark_removed(const FileState& file) {
   const std::string& path = file.path;
   const bool was_original = file.source == FileSource::original && file.first_path == path;
   const bool is_temporary = overlay_.copy_entry(path).is_temporary;
   set_change(path, {.was_original = was_original});
   directory_attributes_.forget_directory(path);
+  directory_end_positions_.erase(path);
   private_files_.remove_proxy(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.

@@ -65,7 +65,11 @@ class ViewEditor {
   [[nodiscard]] bool has_created_symlink() const { return has_created_symlink_; }
   /// Only changes the view.
   void set_change(const std::string& path, OverlayEntry change);
-  /// The highest OverlayEntry::end_position.
+  /// The program changes the attributes of the directory `path`, which the outputs of later launches inherit.
+  void add_directory_change(const std::string& path, const Access& access);
+  /// One more than the stream position of the last such change or OverlayEntry::end_position of `path`, or 0.
+  [[nodiscard]] std::uint64_t get_end_position(const std::string& path) const;
+  /// The highest of those.
   [[nodiscard]] std::uint64_t get_end_position() const { return end_position_; }
 
   /// For a rank 0 whose journal has not had the writer of its checkpoint. Adds the paths that the program has seen
@@ -143,6 +147,7 @@ class ViewEditor {
   /// The first installed path of each first path and version, during an installation.
   std::map<std::pair<std::string, std::uint64_t>, std::string> installed_versions_;
   std::set<std::string> task_directories_;
+  std::map<std::string, std::uint64_t> directory_end_positions_;  ///< See add_directory_change().
   std::vector<std::string> moved_temporary_paths_;  ///< Their entries stay in the journal until the real rename.
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
