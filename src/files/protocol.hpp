@@ -123,7 +123,8 @@ enum class Operation : std::uint8_t {
   check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
-  /// A task writes to `directories[0]`, which the task at the position `value` has opened or last written to. With `unknown_writer`, it is the first write.
+  /// A task writes to `directories[0]`, which the task at the position `value` has opened or last written to. With
+  /// `unknown_writer`, it is the first write.
   report_later_task,
   /// Precedes a change of the attributes of `directories[0]`, or of its content if `flags` is 1.
   prepare_write,

@@ -277,8 +277,9 @@ bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint6
   if (!overlay_.has_source(path, FileSource::task)) return false;
   // A write at a given offset is the same in a repeat.
   if (read_offset(descriptor_path) != read_attributes(path).size) return true;
-  previous_position == unknown_writer ? task_appends_.record_append(path, access.caller.position)
-    : task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
+  previous_position == unknown_writer
+      ? task_appends_.record_append(path, access.caller.position)
+      : task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
   return true;
 }
 
@@ -628,8 +629,9 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   if (separation == Separation::shared_lock && file.size > max_lock_file_bytes &&
       private_files.find_pinned_placeholder(key) == nullptr)
     return {.value = 1};
-  const std::string location = is_lock ? private_files.get_placeholder(key, file, attributes_.get_attributes(file), true)
-                                       : attributes_.prepare_change(file, access);
+  const std::string location = is_lock
+                                   ? private_files.get_placeholder(key, file, attributes_.get_attributes(file), true)
+                                   : attributes_.prepare_change(file, access);
   // The placeholder of a deferred descriptor gets its content at the first read, for which the writer keeps that.
   if (read_file_id(location) == id && (role_.is_writer() || deferred_files_.contains(id))) return {};
   Descriptor descriptor = open_content(require_content(view_, file, access), flags);

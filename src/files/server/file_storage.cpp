@@ -111,7 +111,8 @@ std::string PrivateFiles::translate_proxy(const std::string& location) const {
   return path == paths_by_proxy_.end() ? location : path->second;
 }
 
-const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileState& source, const FileAttributes& file, bool should_pin) {
+const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileState& source, const FileAttributes& file,
+                                                 bool should_pin) {
   if (!placeholders_.contains(key)) {
     for (; recent_keys_.size() >= max_placeholder_count; recent_keys_.pop_front()) {
       const auto oldest = placeholders_.find(recent_keys_.front());

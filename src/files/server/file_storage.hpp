@@ -35,9 +35,11 @@ class PrivateFiles {
   /// Returns the path for which `location` is the proxy, or else `location`.
   [[nodiscard]] std::string translate_proxy(const std::string& location) const;
 
-  /// Stands for `source`, with the attributes `file`, until its content is read. `cp`, for one, needs the same inode from stat() and from open().
-  /// `key` is its content key. Only the most recent placeholders are kept, besides the pinned ones.
-  const std::string& get_placeholder(std::uint64_t key, const FileState& source, const FileAttributes& file, bool should_pin = false);
+  /// Stands for `source`, with the attributes `file`, until its content is read. `cp`, for one, needs the same inode
+  /// from stat() and from open(). `key` is its content key. Only the most recent placeholders are kept, besides the
+  /// pinned ones.
+  const std::string& get_placeholder(std::uint64_t key, const FileState& source, const FileAttributes& file,
+                                     bool should_pin = false);
   /// Gives the placeholder of `key` the attributes of `file`, unless it is pinned or filled. Its inode stays.
   void update_placeholder(std::uint64_t key, const FileAttributes& file);
   /// The program has a descriptor of the placeholder, if `key` has one, and may read from it.

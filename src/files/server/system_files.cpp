@@ -259,7 +259,8 @@ void copy_file(const std::string& source, const std::string& destination, const 
   }
 }
 
-void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path, bool should_copy_rights) {
+void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path,
+                    bool should_copy_rights) {
   const FileAttributes attributes = read_attributes(source);
   const std::string location = get_descriptor_path(destination);
   const std::string directory = get_parent_path(fs::read_symlink(location));
@@ -272,8 +273,8 @@ void copy_open_file(const Descriptor& source, const Descriptor& destination, con
   // The descriptor `destination` may be read-only or append, and its offset belongs to the program.
   copy_range(source, 0, unknown_size, open_path(location, O_WRONLY | O_TRUNC), 0);
   if (should_copy_rights) {
-  copy_extended_attributes(get_descriptor_path(source), location);
-  copy_access_rights(get_descriptor_path(source), location);
+    copy_extended_attributes(get_descriptor_path(source), location);
+    copy_access_rights(get_descriptor_path(source), location);
   }
   set_modification_time(location, attributes.modification_time);
 }

@@ -68,7 +68,8 @@ bool is_owned(const std::string& path);
 /// Copies a regular file or a symbolic link, with its access rights, extended attributes and time. `destination` must
 /// not exist. Throws Error, which names `path`, if its disk lacks the space.
 void copy_file(const std::string& source, const std::string& destination, const std::string& path);
-void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path, bool should_copy_rights = true);
+void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path,
+                    bool should_copy_rights = true);
 /// As copy_file(), but makes a hard link where that is possible.
 void link_or_copy_file(const std::string& source, const std::string& destination, const std::string& path);
 
