@@ -11,6 +11,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
                                     std::optional<std::uint32_t> rank) {
   const AgentConfig& agent = node.config;
   ProgramConfig config;
+  config.version = get_version();
   config.options = agent.options;
   config.options.node_index = rank.value_or(0);
   config.options.node_count = rank ? active_nodes.size() : 1;

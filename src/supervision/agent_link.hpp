@@ -73,8 +73,8 @@ struct ProgramConfig {
   // These describe standard output at the checkpoint, and are set only for rank 0.
   FilteredOutput checkpoint_filter{};
   bool has_earlier_lines = false;
-  std::uint64_t first_epoch = 1;        ///< See RunHistory::first_epoch.
-  std::string version = get_version();  ///< The agent's.
+  std::uint64_t first_epoch = 1;  ///< See RunHistory::first_epoch.
+  std::string version;            ///< The agent's.
 };
 
 /// The messages from the agent to a program with a rank.
