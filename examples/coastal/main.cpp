@@ -242,6 +242,7 @@ io::ForcingFile read_forcing_file(const std::string& path, const Arguments& argu
 void load_forcing(Arguments& arguments) {
   io::ForcingOptions& forcing = arguments.model.forcing;
   if (arguments.is_storm_surge && arguments.forcing_paths.empty()) forcing.series = {{io::create_surge_records()}};
+  forcing.maximum_wind_gap = arguments.forcing_file.maximum_gap;
   std::map<std::string, std::string> paths_by_quantity;
   if (!forcing.wind_field.empty()) paths_by_quantity["wind"] = forcing.wind_field;
   std::set<std::string> unmatched_columns(arguments.forcing_columns.begin(), arguments.forcing_columns.end());

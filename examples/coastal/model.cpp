@@ -37,7 +37,8 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
   if (!options.history_path.empty())
     history_writer_ = io::create_history_writer(runtime, mesh_.fields, std::isnan(start_date_) ? 0 : start_date_);
   if (!options.forcing.wind_field.empty())
-    wind_field_.emplace(runtime, mesh_.fields, options.forcing.wind_field, start_date_);
+    wind_field_.emplace(runtime, mesh_.fields, options.forcing.wind_field, start_date_,
+                        options.forcing.maximum_wind_gap);
   const reprise::Partition progress_tiles = runtime.create_partition(1, 1);
   progress_ = runtime.create_field<state::ProgressRecord>("progress", progress_tiles)[progress_tiles[0]];
   record_progress();

@@ -58,19 +58,22 @@ struct HistoryOptions {
 struct ForcingOptions {
   std::string time_units = "seconds since 1970-01-01";  ///< Of the model's time, as the CF conventions write them.
   std::string calendar{};                               ///< Of the model. The default is that of the files.
-  /// Records that are further apart enclose a gap. The default is 1.5 times their median distance.
+  /// Records that are further apart enclose a gap. The default is 1.5 times their median distance, or any distance that
+  /// three consecutive intervals have.
   double max_interval = 0;
   /// For each element, its row-major index in a record, or a number below `first_index` for a missing value. By
   /// default, a field has the shape of a record.
   std::optional<Field<std::int64_t>> indices{};
   std::int64_t first_index = 0;  ///< From which `indices` count.
+  /// A gap of at most this length is interpolated too. Unlike `max_interval`, it may differ in a resume.
+  double max_gap = 0;
 };
 
 /// A dimension of a forcing variable, other than that of time.
 struct ForcingAxis {
   std::string name;
   std::size_t length = 0;
-  std::vector<double> coordinates;  ///< Empty if the file has no variable of that name.
+  std::vector<double> coordinates;  ///< Empty if the file has no variable of that name with numbers.
   std::string units;                ///< Of the coordinates.
 };
 

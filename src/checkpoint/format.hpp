@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "checkpoint/storage.hpp"
-#include "checkpoint/structure_codec.hpp"
+#include "encoding/structure_codec.hpp"
 
 struct XXH3_state_s;
 

@@ -71,6 +71,8 @@ struct Caller {
   std::uint64_t seen_position = 0;                    ///< In another thread of the program: that of the next launch.
   bool is_internal = false;                           ///< The task is one of the runtime's own.
   bool is_import = false;                             ///< Python's import system lists a directory.
+  bool should_omit_outputs = false;                   ///< See UntrackedReads.
+  bool is_untracked = false;                          ///< See UntrackedReads.
   /// In a thread that a task has started: the first and the last position of the running tasks, all of which may use
   /// it.
   PositionRange running_positions{};
@@ -167,6 +169,13 @@ enum class Operation : std::uint8_t {
   report_base_directory,   ///< Precedes pin_base_directory().
   get_history_generation,  ///< See HistoryStores::get_generation().
   report_executable,       ///< The path is the original of the process's executable.
+  watch_pattern,           ///< Returns a file with the PatternState, and 1 if that may change without a request.
+  /// `value` is its hash, `size` its stamp and `flags` its PartScope. The second path is the member of the store that
+  /// holds it, a line break, and its name.
+  record_input_part,
+  list_unverified_parts,  ///< Of the bucket `value`. The reply's value is the number of buckets.
+  verify_input_part,      ///< The file of `directories[0]` has the encoded InputPart.
+  get_index_directory,    ///< Returns a direct path that the nodes of this invocation may share.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,
@@ -199,6 +208,15 @@ enum class Operation : std::uint8_t {
   report_forgotten_outputs,
   report_missing_output,  ///< `size` and `value` are its size and its mode.
   restore_output          ///< Returns 1 unless the version is lost.
+};
+
+/// What an InputPart describes.
+enum class PartScope : std::uint8_t {
+  values,
+  file,  ///< The reply's value is 1 if each machine may have its own copy.
+  copy,  ///< The file of `directories[0]` lists the members whose content the machines compare, each with a line break.
+  pattern,
+  listing  ///< Of a pattern. Only the machines of one invocation compare it.
 };
 
 /// Followed by two paths, each with its NUL.

@@ -3,11 +3,14 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <filesystem>
+#include <map>
 #include <vector>
 
+#include "encoding/structure_codec.hpp"
 #include "files/memory_file.hpp"
 #include "files/output_hash.hpp"
 #include "identity/pinned_code.hpp"
@@ -348,6 +351,54 @@ const std::string& get_input_records() {
 void finish_input_hashing() {
   if (get_counters().record_count != 0) call_server({Operation::finish_hashing});
 }
+
+PatternState get_pattern_state(std::string_view pattern) {
+  // The states are valid while the server has had no other request, and the process has not changed its directory.
+  static auto& states = *new std::map<std::string, PatternState, std::less<>>;
+  static auto& context = *new std::pair<std::uint64_t, std::string>;
+  std::array<char, PATH_MAX> directory;
+  if (syscall(SYS_getcwd, directory.data(), directory.size()) < 0) directory[0] = '\0';
+  PatternState unwatched{pattern.starts_with('/') ? "" : directory.data()};
+  if (!has_server()) return unwatched;
+  if (const std::uint64_t generation = get_counters().generation;
+      context.first != generation || context.second != directory.data()) {
+    context = {generation, directory.data()};
+    states.clear();
+  }
+  if (const auto state = states.find(pattern); state != states.end()) return state->second;
+  try {
+    const Reply reply = call_server({Operation::watch_pattern}, std::string(pattern));
+    auto state = storage::decode<PatternState>(read_bytes(reply.file));
+    if (reply.value == 0) states.emplace(pattern, state);
+    return state;
+  } catch (const std::system_error&) {  // The task reports an invalid path.
+    return unwatched;
+  }
+}
+
+bool record_input_part(const InputPart& part, PartScope scope, const std::string& members) {
+  if (!has_server()) return false;
+  const UntrackedReads untracked;
+  const Descriptor list = scope == PartScope::copy ? create_memory_file(members) : Descriptor();
+  const RequestHeader request{Operation::record_input_part, describe_caller(), {list.get()},
+                              static_cast<int>(scope),      part.hash,         part.stamp};
+  return send_request(request, part.path, (scope == PartScope::copy ? "" : members) + '\n' + part.name).value != 0;
+}
+
+void visit_unverified_parts(const std::function<void(InputPart)>& visit) {
+  for (std::uint64_t bucket = 0, bucket_count = has_server() ? 1 : 0; bucket < bucket_count; ++bucket) {
+    const Reply reply = send_request({Operation::list_unverified_parts, {Scope::runtime}, {}, 0, bucket}, "");
+    bucket_count = reply.value;
+    if (bucket_count == 0) return;
+    for (InputPart& part : storage::decode<std::vector<InputPart>>(read_bytes(reply.file))) visit(std::move(part));
+  }
+}
+
+void verify_input_part(const InputPart& part) {
+  call_server({Operation::verify_input_part, {}, {create_memory_file(storage::encode(part)).get()}});
+}
+
+std::string get_index_directory() { return send_request({Operation::get_index_directory, {Scope::runtime}}, "").text; }
 
 LoopWriteDetector::LoopWriteDetector() : write_access_count_(get_counters().write_access_count) {
   if (write_access_count_ != 0) initial_change_count_ = call_server({Operation::count_changes}).value;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "files/history_state.hpp"
+#include "files/input_part.hpp"
 #include "files/output_change.hpp"
 #include "files/path_declarations.hpp"
 #include "files/protocol.hpp"
@@ -99,6 +100,17 @@ void merge_input_records(std::string_view records);
 const std::string& get_input_records();
 /// Blocks for a few seconds at most, while large inputs are being hashed.
 void finish_input_hashing();
+
+/// The state that the next launch sees. Cheap unless the process has made a file call since the last call.
+PatternState get_pattern_state(std::string_view pattern);
+/// For a task. `members` names the file with the values within the store `part.path`. See also PartScope.
+bool record_input_part(const InputPart& part, PartScope scope, const std::string& members = "");
+/// Follows expect_input_records(). Calls `visit` for each part that must be compared now.
+void visit_unverified_parts(const std::function<void(InputPart)>& visit);
+/// `part` is one of those, with its present hash and stamp.
+void verify_input_part(const InputPart& part);
+/// For any thread. A directory that lasts for this invocation, and that the nodes may share.
+std::string get_index_directory();
 
 /// Finds out whether the program may have changed a file since a point. It may have if a file is open for writing or a
 /// child process exists there.

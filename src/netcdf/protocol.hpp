@@ -21,6 +21,8 @@
 namespace reprise::netcdf {
 
 inline constexpr const char* reader_name = "reprise-netcdf-reader";
+/// The attribute in which a description has the values of a coordinate of text.
+inline constexpr const char* labels_attribute = "reprise_labels";
 
 struct Message {
   bool is_error = false;

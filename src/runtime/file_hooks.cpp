@@ -24,7 +24,7 @@ std::atomic<bool> has_new_outputs = false;  ///< Since the last wait for outputs
 void* (*release_interpreter_lock)() = []() -> void* { return nullptr; };
 void (*acquire_interpreter_lock)(void*) = [](void*) {};
 
-files::Caller describe_caller() {
+files::Caller describe_code() {
   files::Caller caller{active_task.type != nullptr ? files::Scope::task
                        : RuntimeScope::is_active() ? files::Scope::runtime
                                                    : files::Scope::program};
@@ -50,6 +50,17 @@ files::Caller describe_caller() {
   caller.position += frontend->get_backend().count_unreleased_positions();
   caller.oldest_task_position = std::min(frontend->position, frontend->get_backend().get_oldest_task_position());
   return caller;
+}
+
+files::Caller describe_caller() {
+  files::Caller caller = describe_code();
+  if (!files::UntrackedReads::is_active() || caller.scope == files::Scope::runtime) return caller;
+  // The runtime reads as a task of the program would, so it waits for outputs, and leaves no obstacle to a jump.
+  return {.scope = files::Scope::task,
+          .position = caller.position,
+          .oldest_task_position = caller.oldest_task_position,
+          .should_omit_outputs = files::UntrackedReads::should_omit_outputs(),
+          .is_untracked = true};
 }
 
 void wait_for_outputs(int min_milliseconds, bool should_drain) try {

@@ -3,6 +3,7 @@
 // loop needs to know a record. See journal/forcing-design.md.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
@@ -11,7 +12,9 @@
 
 #include "checkpoint/format.hpp"
 #include "data/names.hpp"
-#include "forcing/tile_forcing.hpp"
+#include "files/server_link.hpp"
+#include "forcing/tile_readers.hpp"
+#include "identity/program_identity.hpp"
 #include "reprise/task_resources.hpp"
 #include "runtime/store_layout.hpp"
 
@@ -38,8 +41,11 @@ struct EncodedForcingDescription {
   std::vector<std::string> axis_names{};
   std::vector<std::string> axis_units{};
   std::vector<std::string> coordinates{};
+  std::uint64_t invocation_id = 0;  ///< Absent in the wait logs of Reprise 0.7.0.
+  static constexpr std::size_t required_field_count = 6;
   static auto get_fields(auto& self) {
-    return std::tie(self.time_range, self.units, self.lengths, self.axis_names, self.axis_units, self.coordinates);
+    return std::tie(self.time_range, self.units, self.lengths, self.axis_names, self.axis_units, self.coordinates,
+                    self.invocation_id);
   }
 };
 
@@ -54,10 +60,18 @@ struct ForcingNumbers {
   double missing_marker = 0;
 };
 
+/// What may differ between the nodes and the invocations, and so is no argument.
 struct ForcingClosure {
-  std::uint64_t runtime_number = 0;  ///< A later runtime of the process may find other files.
-  std::vector<std::size_t> tile_offsets;
+  forcing::SeriesKey key;
+  std::shared_ptr<const std::vector<std::size_t>> tile_offsets;
   bool is_grid = false;
+  double max_gap = 0;
+  std::uint64_t reader_id = 0;  ///< Of the field, its indices and the variable.
+};
+
+struct DescriptionClosure {
+  forcing::SeriesKey key;
+  std::uint64_t invocation_id = 0;
 };
 
 std::vector<std::size_t> remove_unit_lengths(std::span<const std::size_t> shape) {
@@ -66,28 +80,28 @@ std::vector<std::size_t> remove_unit_lengths(std::span<const std::size_t> shape)
   return lengths;
 }
 
-void check_forcing_record(const storage::ForcingSource& source, const zarr::Array& array, bool has_indices) {
-  const auto shape = std::span(array.shape).subspan(1);
-  if (!source.units.empty() && source.units != array.get_text_attribute("units")) {
-    throw Error(fmt::format(R"("{}" has the units "{}", but the field has "{}")", array.name,
-                            array.get_text_attribute("units"), source.units));
+void check_forcing_record(const storage::ForcingSource& source, const forcing::RecordLayout& layout, bool has_indices) {
+  const std::vector<std::size_t>& shape = layout.shape;
+  if (!source.units.empty() && source.units != layout.units) {
+    throw Error(
+        fmt::format(R"("{}" has the units "{}", but the field has "{}")", source.variable, layout.units, source.units));
   }
   if (has_indices) return;
   if (source.shape.empty()
           ? std::reduce(shape.begin(), shape.end(), std::size_t{1}, std::multiplies()) != source.element_count
           : remove_unit_lengths(shape) != remove_unit_lengths(source.shape)) {
-    throw Error(fmt::format("a record of \"{}\" has the shape ({}), but the field has ({})", array.name,
+    throw Error(fmt::format("a record of \"{}\" has the shape ({}), but the field has ({})", source.variable,
                             fmt::join(shape, ", "),
                             fmt::join(source.shape.empty() ? std::vector{source.element_count} : source.shape, ", ")));
   }
   std::vector<std::ptrdiff_t> positions;
   for (const std::string& name : source.dimensions) {
-    const auto dimension = std::ranges::find(array.dimensions, name);
-    if (dimension != array.dimensions.end()) positions.push_back(dimension - array.dimensions.begin());
+    const auto dimension = std::ranges::find(layout.dimensions, name);
+    if (dimension != layout.dimensions.end()) positions.push_back(dimension - layout.dimensions.begin());
   }
   if (!std::ranges::is_sorted(positions)) {
-    throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", array.name,
-                            fmt::join(array.dimensions, ", "), fmt::join(source.dimensions, ", ")));
+    throw Error(fmt::format("a record of \"{}\" has the dimensions ({}), but the field has ({})", source.variable,
+                            fmt::join(layout.dimensions, ", "), fmt::join(source.dimensions, ", ")));
   }
 }
 
@@ -114,7 +128,7 @@ std::vector<std::int64_t> list_record_indices(const TaskContext& context, const 
     return indices;
   }
   for_each_owned_row(context, [&](std::int64_t, const ViewShape::Coordinates& cell, std::int64_t length) {
-    std::size_t first = closure.is_grid ? 0 : closure.tile_offsets[context.point];
+    std::size_t first = closure.is_grid ? 0 : (*closure.tile_offsets)[context.point];
     for (std::size_t dimension = 0; dimension < source.shape.size() && closure.is_grid; ++dimension)
       first = first * source.shape[dimension] + cell.at(source.shape.size() - 1 - dimension);
     indices.resize(indices.size() + length);
@@ -123,44 +137,44 @@ std::vector<std::int64_t> list_record_indices(const TaskContext& context, const 
   return indices;
 }
 
-std::shared_ptr<const forcing::TileForcing> get_tile_forcing(const TaskContext& context,
-                                                             std::span<const std::byte> encoded_source) {
-  static const char series_tag = 0;
-  static const char tile_tag = 0;
+forcing::TileForcing::Bracket find_tile_bracket(const TaskContext& context, const ForcingNumbers& numbers,
+                                                std::span<const std::byte> encoded_source) {
+  static const char readers_tag = 0;
   const auto& closure = *static_cast<const ForcingClosure*>(context.get_closure());
-  const std::uint64_t source_key = detail::mix_hash(detail::hash_bytes(encoded_source), closure.runtime_number);
-  const auto get_source = [&] { return storage::decode<storage::ForcingSource>(view_elements(encoded_source)); };
-  const std::array series_inputs{encoded_source, detail::get_input_bytes(closure.runtime_number)};
-  const auto build_series = [&] { return std::make_shared<const forcing::ForcingSeries>(get_source()); };
-  const auto series = std::static_pointer_cast<const forcing::ForcingSeries>(
-      detail::get_cached_object(&series_tag, source_key, series_inputs, build_series));
-
+  const auto readers =
+      std::const_pointer_cast<forcing::TileReaders>(std::static_pointer_cast<const forcing::TileReaders>(
+          detail::get_cached_object(&readers_tag, detail::mix_hash(closure.reader_id, context.point), {},
+                                    [] { return std::make_shared<forcing::TileReaders>(); })));
   const ViewShape* shape = context.access_types[0].shape;
   const ViewShape box = shape != nullptr ? *shape : ViewShape{};
-  const std::array tile_range{closure.tile_offsets[context.point], closure.tile_offsets[context.point + 1]};
-  const forcing::ForcingSeries* series_address = series.get();
-  const std::array tile_inputs{
-      std::as_bytes(std::span(&series_address, 1)), detail::get_input_bytes(tile_range),
-      detail::get_input_bytes(box.begin), detail::get_input_bytes(box.end),
-      context.views.size() == 2
-          ? std::as_bytes(std::span(static_cast<const std::int64_t*>(context.views[1].data), context.views[1].size))
-          : detail::CacheInput()};
-  const auto build_tile = [&] {
-    const storage::ForcingSource source = get_source();
-    check_forcing_record(source, series->get_file(0).array, context.views.size() == 2);
-    return std::make_shared<const forcing::TileForcing>(series, list_record_indices(context, source, closure));
+  const bool has_indices = context.views.size() == 2;
+  std::uint64_t selection_hash = 0;
+  for (const detail::CacheInput input :
+       {encoded_source, std::as_bytes(std::span(*closure.tile_offsets).subspan(context.point, 2)),
+        detail::get_input_bytes(box.begin), detail::get_input_bytes(box.end),
+        has_indices
+            ? std::as_bytes(std::span(static_cast<const std::int64_t*>(context.views[1].data), context.views[1].size))
+            : detail::CacheInput()})
+    selection_hash = XXH3_64bits_withSeed(input.data(), input.size(), selection_hash);
+  const auto list_indices = [&](const forcing::RecordLayout& layout) {
+    const auto source = storage::decode<storage::ForcingSource>(view_elements(encoded_source));
+    check_forcing_record(source, layout, has_indices);
+    return list_record_indices(context, source, closure);
   };
-  return std::static_pointer_cast<const forcing::TileForcing>(
-      detail::get_cached_object(&tile_tag, detail::mix_hash(source_key, context.point), tile_inputs, build_tile));
+  return readers->find_bracket({closure.key,
+                                numbers.time,
+                                {numbers.max_interval, closure.max_gap},
+                                active_task.position,
+                                selection_hash,
+                                std::cref(list_indices)});
 }
 
 template <class T>
 void interpolate_forcing(const TaskContext& context) {
   const std::span<const std::byte> arguments = context.get_arguments();
   const auto numbers = detail::load_value<ForcingNumbers>(arguments.data());
-  const auto bracket =
-      get_tile_forcing(context, arguments.subspan(sizeof(numbers), arguments.size() - sizeof(numbers) - sizeof(void*)))
-          ->find_bracket(numbers.time, numbers.max_interval);
+  const auto bracket = find_tile_bracket(
+      context, numbers, arguments.subspan(sizeof(numbers), arguments.size() - sizeof(numbers) - sizeof(void*)));
   const double* before = bracket.before->data();
   const double* after = bracket.after ? bracket.after->data() : nullptr;
   std::int64_t first = 0;
@@ -176,18 +190,49 @@ void interpolate_forcing(const TaskContext& context) {
 }
 
 void read_forcing_description(const TaskContext& context) {
-  const auto source = storage::decode<storage::ForcingSource>(view_elements(context.get_arguments()));
-  const ForcingDescription description = forcing::ForcingSeries(source).read_description();
-  storage::EncodedForcingDescription encoded{
-      std::string(view_bytes(std::array{description.first_time, description.last_time})), description.units};
-  for (const ForcingAxis& axis : description.axes) {
-    encoded.lengths.push_back(axis.length);
-    encoded.axis_names.push_back(axis.name);
-    encoded.axis_units.push_back(axis.units);
-    encoded.coordinates.emplace_back(view_elements(axis.coordinates));
+  const auto& closure = *static_cast<const DescriptionClosure*>(context.get_closure());
+  std::shared_ptr<const forcing::ForcingSeries> series = forcing::find_series_without_outputs(closure.key);
+  if (!series) series = forcing::get_series(closure.key);
+  const forcing::RecordLayout& layout = series->get_index()->layout;
+  const std::array times{series->get_records().front().time, series->get_records().back().time};
+  storage::EncodedForcingDescription encoded{.time_range = std::string(view_bytes(times)),
+                                             .units = layout.units,
+                                             .lengths = layout.shape,
+                                             .axis_names = layout.dimensions,
+                                             .invocation_id = closure.invocation_id};
+  encoded.axis_names.resize(layout.shape.size());
+  for (const std::string& name : encoded.axis_names) {
+    const forcing::Coordinate* coordinate = layout.find_coordinate(name);
+    encoded.axis_units.push_back(coordinate != nullptr ? coordinate->units : "");
+    encoded.coordinates.emplace_back(coordinate != nullptr ? view_elements(std::span<const double>(coordinate->values))
+                                                           : "");
   }
   const std::string bytes = storage::encode(encoded);
   context.set_result(std::as_bytes(std::span(bytes)));
+}
+
+/// `description` is from the wait log of an earlier invocation, after which the user may have added and removed files.
+/// The first time stays, because the program may have derived its own from it.
+void update_description(const forcing::SeriesKey& key, ForcingDescription& description) {
+  forcing::RecordLayout expected{{}, {}, description.units, {}};
+  for (const ForcingAxis& axis : description.axes) {
+    expected.shape.push_back(axis.length);
+    expected.dimensions.push_back(axis.name);
+    expected.coordinates.push_back({axis.name, axis.units, {axis.coordinates}});
+  }
+  forcing::RecordLayout layout;
+  try {
+    const forcing::ForcingSeries series = forcing::load_first_series(key);
+    description.last_time = series.get_records().back().time;
+    layout = series.get_index()->layout;
+  } catch (const Error&) {  // The run may no longer need the files. Otherwise load_forcing reports that.
+    return;
+  }
+  layout.dimensions.resize(layout.shape.size());
+  if (const std::string difference = layout.describe_difference(expected, "in the earlier run"); !difference.empty()) {
+    throw Error(fmt::format("a record of \"{}\" has {}. Restore the files, or start a new run from a saved state",
+                            key.name.variable, difference));
+  }
 }
 
 constexpr TaskType forcing_description_task =
@@ -230,10 +275,16 @@ std::string encode_forcing_arguments(const FieldEntry& entry, std::string_view p
 
 ForcingDescription Runtime::describe_forcing(std::string_view path, std::string_view variable,
                                              const ForcingOptions& options, CallSite site) {
-  const std::string arguments = storage::encode(storage::ForcingSource{
-      {std::string(path), std::string(variable), options.time_units, options.calendar}, {}, 0, {}, ""});
+  frontend_->check_usable();
+  const forcing::SeriesName name{std::string(path), std::string(variable), options.time_units, options.calendar};
+  const std::string arguments = storage::encode(storage::ForcingSource{name, {}, 0, {}, ""});
+  const ProgramIdentity* identity = frontend_->context.identity.get();
+  const auto closure = std::make_shared<DescriptionClosure>(
+      DescriptionClosure{{frontend_->serial_number, name, files::get_pattern_state(path)},
+                         identity != nullptr ? identity->get_invocation_id() : 0});
   const DynamicFuture result = launch_dynamic(
-      forcing_description_task, {.arguments = std::as_bytes(std::span(arguments)), .placement = Placement{0, 1}}, site);
+      forcing_description_task,
+      {.arguments = std::as_bytes(std::span(arguments)), .placement = Placement{0, 1}, .closure = closure}, site);
   const auto encoded = storage::decode<storage::EncodedForcingDescription>(wait_dynamic(result, site));
   const auto times = detail::decode_result<std::vector<double>>(encoded.time_range);
   ForcingDescription description{times.at(0), times.at(1), encoded.units, {}};
@@ -241,6 +292,12 @@ ForcingDescription Runtime::describe_forcing(std::string_view path, std::string_
     description.axes.push_back({encoded.axis_names[axis], encoded.lengths[axis],
                                 detail::decode_result<std::vector<double>>(encoded.coordinates[axis]),
                                 encoded.axis_units[axis]});
+  }
+  if (encoded.invocation_id == closure->invocation_id || closure->key.state.version != 0) return description;
+  try {
+    call_with_store_errors("describe_forcing", site, path, [&] { update_description(closure->key, description); });
+  } catch (const Error&) {  // The program would otherwise end, which a fast-forward takes for a change of it.
+    frontend_->call_backend([](Backend&) { throw; });
   }
   return description;
 }
@@ -266,10 +323,20 @@ void Runtime::load_forcing(std::string_view path, const std::vector<NamedField>&
     if (entry.type != element_type_of<std::int64_t> || (entry.ghost_layout && entry.ghost_layout->keeps_ghost_cells()))
       throw Error(fmt::format("the indices \"{}\" are not 64-bit integers, or have the local stencil", entry.name));
   });
-  const auto closure =
-      std::make_shared<ForcingClosure>(ForcingClosure{frontend_->serial_number, tiles.offsets_, is_grid});
+  const files::PatternState state = files::get_pattern_state(path);
+  const auto tile_offsets = std::make_shared<const std::vector<std::size_t>>(tiles.offsets_);
   for (std::size_t index = 0; index < named_fields.size(); ++index) {
     const Handle field = named_fields[index].field;
+    const std::string& variable = named_fields[index].name;
+    const std::array<std::uint64_t, 4> ids{frontend_->serial_number, field.slot,
+                                           options.indices ? options.indices->handle.slot : field.slot,
+                                           detail::hash_name(variable)};
+    const auto closure = std::make_shared<ForcingClosure>(ForcingClosure{
+        {frontend_->serial_number, {std::string(path), variable, options.time_units, options.calendar}, state},
+        tile_offsets,
+        is_grid,
+        options.max_gap,
+        XXH3_64bits(ids.data(), sizeof(ids))});
     std::vector<DynamicAccess> accesses{{field, get_owned_cells(tiles).handle, Privilege::write}};
     if (options.indices) accesses.push_back({options.indices->handle, tiles.get_tiles().handle, Privilege::read});
     launch_dynamic(get_element_type(field, site).size == sizeof(float) ? float_forcing_task : double_forcing_task,

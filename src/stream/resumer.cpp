@@ -9,6 +9,7 @@
 #include <map>
 
 #include "data/bytes.hpp"
+#include "forcing/used_values.hpp"
 #include "placement/resized_tile_map.hpp"
 #include "platform/base_directory.hpp"
 
@@ -100,6 +101,7 @@ void Resumer::load_target(const ResumePoint& point) {
   const bool is_legacy_branch = point.may_start_branch && point.id.origin_epoch == 0 && target_->legacy_end_position;
   files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_, is_legacy_branch,
                               is_same_base ? "" : absolute_base);
+  forcing::verify_used_values();
   // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
   if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&
       files::has_all_inputs())

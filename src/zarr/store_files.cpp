@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <glob.h>
 
 #include <algorithm>
 #include <regex>
 
+#include "files/shell_pattern.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::zarr {
@@ -34,19 +34,13 @@ Descriptor open_chunk_file(const Path& store, const std::string& name) {
                           std::generic_category().message(error)));
 }
 
-std::vector<Path> expand_pattern(const std::string& pattern) {
-  if (pattern.find_first_of("*?[") == std::string::npos || check_existence(pattern)) return {pattern};
-  glob_t matches{};
-  const int status = glob(
-      pattern.c_str(), GLOB_NOSORT, [](const char*, int error) { return error == ENOENT || error == ENOTDIR ? 0 : 1; },
-      &matches);
-  std::vector<Path> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-  globfree(&matches);
-  if (status != 0)
-    throw Error(fmt::format("'{}' matches {}", pattern,
-                            status == GLOB_NOMATCH ? "no file" : "a directory that cannot be read"));
-  std::ranges::sort(paths);
-  return paths;
+std::vector<Path> expand_pattern(const std::string& directory, const std::string& pattern) {
+  const std::string prefix = pattern.starts_with('/') ? "" : directory + '/';
+  if (pattern.find_first_of("*?[") == std::string::npos || check_existence(prefix + pattern)) return {pattern};
+  const auto paths = files::list_matches(directory, pattern);
+  if (!paths || paths->empty())
+    throw Error(fmt::format("'{}' matches {}", pattern, paths ? "no file" : "a directory that cannot be read"));
+  return {paths->begin(), paths->end()};
 }
 
 std::vector<fs::directory_entry> list_chunk_entries(const Path& directory) {

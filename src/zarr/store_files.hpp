@@ -14,8 +14,8 @@ inline Path get_chunk_path(const Path& store, const std::string& name) { return 
 /// Returns no descriptor if that file of a Zarr store is absent.
 Descriptor open_chunk_file(const Path& store, const std::string& name);
 /// Returns `pattern` if that path exists, and otherwise the sorted paths that it matches as in a shell. Throws if there
-/// is none.
-std::vector<Path> expand_pattern(const std::string& pattern);
+/// is none. A relative pattern and its results start at the absolute `directory`.
+std::vector<Path> expand_pattern(const std::string& directory, const std::string& pattern);
 /// Returns the files and directories in an array's `directory` that may hold chunks. It follows links.
 std::vector<std::filesystem::directory_entry> list_chunk_entries(const Path& directory);
 /// Returns an entry of the array's `directory` that looks like a chunk key of another layout. Returns nothing if there

@@ -2,10 +2,10 @@
 """Writes the forcing files of the recorder, and defines their values. Needs netCDF4 and numpy only to write."""
 
 import argparse
-import math
 from pathlib import Path
 
 STEPS_PER_RECORD = 8
+RECORDS_PER_FILE = 16
 
 
 def get_record_value(record_index: int, element_index: int) -> int:
@@ -20,15 +20,12 @@ def interpolate_forcing(step: int, element_count: int) -> list[float]:
 
 
 def write_forcing(directory: Path, step_count: int, element_count: int) -> str:
-    """Writes NetCDF-3 and NetCDF-4 files in turn, and returns their pattern.
-
-    Each file has 4 records more than the one before. Short runs thus use several, and each start opens few.
-    """
+    """Writes NetCDF-3 and NetCDF-4 files in turn, and returns their pattern."""
     import netCDF4
 
     directory.mkdir(parents=True)
-    for file_index in range(math.isqrt(step_count // (2 * STEPS_PER_RECORD)) + 2):
-        records = range(2 * file_index * (file_index + 1), 2 * (file_index + 1) * (file_index + 2))
+    for file_index in range(step_count // (STEPS_PER_RECORD * RECORDS_PER_FILE) + 2):
+        records = range(file_index * RECORDS_PER_FILE, (file_index + 1) * RECORDS_PER_FILE)
         with netCDF4.Dataset(directory / f"{file_index}.nc", "w",
                              format="NETCDF4" if file_index % 2 else "NETCDF3_CLASSIC") as dataset:
             dataset.createDimension("time", len(records))

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.util
+import os
 import tempfile
 import unittest
 import warnings
@@ -136,3 +137,58 @@ class ForcingTest(unittest.TestCase):
         self.write_file("a.zarr", [0, 1])
         self.assert_refused("has the dimensions", 0, field=reprise.StoredField(self.wind, ("x", "y")))
         self.assert_refused("has the units", 0, field=reprise.StoredField(self.wind, attributes={"units": "knot"}))
+
+    def test_a_rewritten_file_and_another_directory_give_their_own_values(self) -> None:
+        for name in ("a.zarr", "a.nc") if HAS_NETCDF4 else ("a.zarr",):
+            for speed in (1, 2, 3):
+                self.write_file(name, [0, 1], np.full((2, 5, 7), float(speed)))
+                self.assertEqual(self.load_wind(0.5, name)[0, 0], speed)
+        self.addCleanup(os.chdir, os.getcwd())
+        for speed in (4, 5):
+            self.write_file(f"member [{speed}]/a.zarr", [0, 1], np.full((2, 5, 7), float(speed)))
+            os.chdir(self.directory / f"member [{speed}]")
+            self.runtime.load_forcing("*.zarr", {"u10": self.wind}, self.grid, 0, time_units=UNITS)
+            self.assertEqual(self.wind[0, 0], speed)
+
+    def test_a_file_that_is_added_between_two_records_is_used(self) -> None:
+        self.write_file("a.zarr", [0, 2, 4])
+        np.testing.assert_array_equal(self.load_wind(1), CELLS + 2)
+        self.write_file("b.zarr", [1, 3])
+        np.testing.assert_array_equal(self.load_wind(1), CELLS + 1)
+
+    def test_a_longer_interval_is_a_gap_unless_it_repeats(self) -> None:
+        self.write_file("a.zarr", [0, 1, 2, 3, 4, 5, 8, 11, 14])
+        np.testing.assert_array_equal(self.load_wind(12.5), CELLS + (121 + 196) / 2)
+        self.assert_refused("is in a gap", 6, max_interval=3600)
+        self.write_file("a.zarr", [0, 1, 2, 3, 4, 5, 8, 11, 12])
+        self.assert_refused("is in a gap", 6)
+
+    def test_a_rounding_error_of_the_model_time_stays_inside_the_records(self) -> None:
+        self.write_file("a.zarr", [0, 1])
+        np.testing.assert_array_equal(self.load_wind(1 + 1e-12), compute_wind(1))
+        self.assert_refused("is outside the records", 1.0001)
+
+    @unittest.skipUnless(HAS_NETCDF4, "needs netCDF4")
+    def test_files_with_other_coordinates_are_refused(self) -> None:
+        def write_grid(name: str, hour: int, **coordinates: object) -> None:
+            time = ("time", [hour], {"units": "hours since 2024-03-01"})
+            xarray.Dataset({"u10": (("time", "y", "x"), compute_wind([hour]))},
+                           {"time": time, **coordinates}).to_netcdf(self.directory / name)
+
+        east = {"units": "degrees_east"}
+        longitudes = np.arange(-0.3, 0.35, 0.1)
+        for first, second, message in (
+                ({"x": ("x", longitudes, east)}, {"x": ("x", np.float32(longitudes % 360), east)}, ""),
+                ({"x": ("x", longitudes, east)}, {"x": ("x", longitudes + 0.01, east)}, 'coordinate "x" = -0.29'),
+                ({"x": ("x", longitudes, {"units": "km"})}, {"x": ("x", longitudes, {"units": "m"})}, '"x" in "m"'),
+                ({"x": np.arange(7) + 90_000_000}, {"x": np.arange(7) + 90_000_001}, 'coordinate "x" = 90000001'),
+                ({"y": list("abcde")}, {"y": list("abcde")}, ""),
+                ({"y": list("abcde")}, {"y": list("bacde")}, 'labels of "y"'),
+                ({"lon": (("y", "x"), CELLS)}, {"lon": (("y", "x"), CELLS + 1)}, 'coordinate "lon" = 1')):
+            with self.subTest(message):
+                write_grid("a.nc", 0, **first)
+                write_grid("b.nc", 1, **second)
+                if message:
+                    self.assert_refused(f"b.nc.*{message}.*a.nc", 0)
+                else:
+                    np.testing.assert_array_equal(self.load_wind(1), compute_wind(1))

@@ -36,6 +36,7 @@ struct ForcingOptions {
   std::vector<ForcingSeries> series{};  ///< They replace the tide and the wind. Their rivers count in this order.
   std::vector<double> discharges{};     ///< Constant ones, if `series` has none.
   std::string wind_field{};             ///< The pattern of the files with a gridded wind, or empty.
+  double maximum_wind_gap = 0;          ///< Between its records, in seconds.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;

@@ -159,10 +159,13 @@ double read_first_wind_date(reprise::Runtime& runtime, const std::string& patter
   return runtime.describe_forcing(pattern, eastward_name, {.calendar = "proleptic_gregorian"}).first_time;
 }
 
-WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::string pattern, double start_date)
+WindField::WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::string pattern, double start_date,
+                     double maximum_gap)
     : runtime_(runtime),
       pattern_(std::move(pattern)),
-      options_{"seconds since " + format_date(start_date), "proleptic_gregorian"} {
+      options_{.time_units = "seconds since " + format_date(start_date),
+               .calendar = "proleptic_gregorian",
+               .max_gap = maximum_gap} {
   fields_.stencils = runtime.create_field<WindBlock>("wind_stencils", mesh.block_tiles);
   const reprise::ForcingDescription wind = runtime.describe_forcing(pattern_, eastward_name, options_);
   const reprise::ForcingDescription other = runtime.describe_forcing(pattern_, northward_name, options_);

@@ -14,7 +14,8 @@ class WindField {
  public:
   /// `runtime` must outlive this. `start_date` is that of model time 0, in seconds since 1970. Blocks, and
   /// throws InputError if the files do not suit the mesh.
-  WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::string pattern, double start_date);
+  WindField(reprise::Runtime& runtime, const MeshFields& mesh, std::string pattern, double start_date,
+            double maximum_gap);
 
   const WindFields& load_wind(double time);
 

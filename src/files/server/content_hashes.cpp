@@ -141,6 +141,25 @@ HashQueue::Hash ContentHashes::start_whole_hash(const FileState& file) {
   return awaited_queue_.add_job(std::move(job));
 }
 
+HashQueue::Hash ContentHashes::start_member_hash(std::vector<std::string> paths) {
+  if (awaited_queue_.count_waiting_jobs() >= max_job_count) throw RetryRequest{};
+  return awaited_queue_.add_job(HashQueue::Job([paths = std::move(paths)](const std::stop_token& stop) {
+    std::uint64_t hash = 0;
+    for (const std::string& path : paths) {
+      std::uint64_t member_hash = 0;
+      try {
+        const Descriptor file = open_path(path, O_RDONLY | O_NONBLOCK);
+        member_hash = hash_blocks(file, read_attributes(file).size, stop);
+      } catch (const std::system_error& error) {
+        if (error.code().value() != ENOENT)
+          throw Error(fmt::format("cannot compare the input file {} between machines: {}", path, error.what()));
+      }
+      hash = XXH3_64bits_withSeed(&member_hash, sizeof member_hash, hash);
+    }
+    return hash;
+  }));
+}
+
 HashQueue::Hash ContentHashes::start_output_hash(const std::string& path) {
   return awaited_queue_.add_job(
       HashQueue::Job([path](const std::stop_token& stop) { return hash_output(path, stop); }));

@@ -39,6 +39,8 @@ class ContentHashes {
   /// Of the first `file.size` bytes of a large input of which each machine has its own copy. It is never 0, and the
   /// journal keeps it for later epochs. Throws RetryRequest while too many files are waiting.
   HashQueue::Hash start_whole_hash(const FileState& file);
+  /// Of the files at `paths`, which may be missing.
+  HashQueue::Hash start_member_hash(std::vector<std::string> paths);
   /// See hash_output().
   HashQueue::Hash start_output_hash(const std::string& path);
 

@@ -21,6 +21,8 @@ class CopiedFiles {
   /// The program or a task gets the descriptor `reader` for `file`.
   void add_reader(const FileState& file, const Descriptor& reader);
   [[nodiscard]] bool has_reader(const FileState& file) const { return readers_.contains(view_.get_content_key(file)); }
+  /// No descriptor of the file with `content_key` is open.
+  void forget_readers(std::uint64_t content_key) { readers_.erase(content_key); }
   /// The program is about to write to `file`. See TaskReads::add_change().
   void check_task_readers(const FileState& file, const Access& access);
   [[nodiscard]] bool has_copy(const FileState& file) const { return copies_.contains(view_.get_content_key(file)); }

@@ -43,6 +43,12 @@ std::optional<FileKind> find_output_kind(FileView& view, const std::string& path
   return is_predicated ? find_predicated_kind(view, path, version) : kind;
 }
 
+bool is_declared_output(const FileView& view, const std::string& path, const Caller& caller) {
+  const TaskState* state = view.get_task_states().find_state(path, caller);
+  if (state == nullptr) return view.get_overlay().find_declared_output(path) != nullptr;
+  return state->file.source == FileSource::output && state->file.first_path == path;
+}
+
 void repeat_listing(FileView& view, const FileState& directory, const Caller& caller,
                     std::set<std::string> original_names, std::map<std::string, FileKind>& entries) {
   const ViewRole& role = view.get_role();
@@ -119,6 +125,7 @@ std::map<std::string, FileKind> list_entries(FileView& view, const FileState& di
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == view.get_options().run_directory || is_store_part(view, path) ||
+        (access.caller.should_omit_outputs && is_declared_output(view, path, access.caller)) ||
         is_later_entry(view, directory, name)) {
       kind = FileKind::absent;
     } else if (has_modules && view.get_output_resolver().is_published_for_reader(path, access)) {
@@ -134,7 +141,7 @@ std::map<std::string, FileKind> list_entries(FileView& view, const FileState& di
     if (kind != FileKind::absent && !overlay.contains(path) && !view.is_direct(path)) original_names.insert(name);
   }
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
-  if (access.caller.scope == Scope::runtime) return entries;
+  if (access.caller.scope == Scope::runtime || access.caller.is_untracked) return entries;
   check_legacy_listing(view, directory, original_names);
   repeat_listing(view, directory, access.caller, std::move(original_names), entries);
   return entries;

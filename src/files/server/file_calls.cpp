@@ -366,7 +366,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags, access);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) record_lookup(view_, file, access);
   const OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
-  if (route >= OpenRoute::read && is_task(access) && file.exists()) editor_.announce_task_read(file);
+  if (route >= OpenRoute::read && is_task(access) && file.exists()) editor_.announce_task_read(file, access.caller);
   if (route >= OpenRoute::deferred) check_file_is_writable(file);
   switch (route) {
     case OpenRoute::directory:

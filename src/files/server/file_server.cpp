@@ -11,6 +11,7 @@
 #include <random>
 #include <sstream>
 
+#include "encoding/structure_codec.hpp"
 #include "files/server/abandoned_names.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/later_outputs.hpp"
@@ -318,7 +319,9 @@ void FileServer::serve_connection(const Descriptor& connection) {
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
-  if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
+  if (!is_append && header.operation != Operation::prepare_write && header.operation != Operation::watch_pattern)
+    ++counters_->generation;
+  if (header.caller.is_untracked) forget_untracked_paths();
   counters_->has_polled_paths = records_.get_log().has_polled_paths();
   if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
@@ -544,6 +547,21 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
     case Operation::report_executable:
       records_.exclude_executable(request.paths[0]);
       return {};
+    case Operation::watch_pattern:
+      return watch_pattern(request);
+    case Operation::record_input_part:
+      return record_input_part(request);
+    case Operation::list_unverified_parts: {
+      InputParts& parts = records_.get_parts();
+      if (request.value >= parts.count_unverified_buckets()) return {};
+      return {.descriptor = create_memory_file(storage::encode(parts.list_unverified_parts(request.value))),
+              .value = parts.count_unverified_buckets()};
+    }
+    case Operation::verify_input_part:
+      records_.get_parts().verify_part(storage::decode<InputPart>(read_peer_file(request.pid, request.directories[0])));
+      return {};
+    case Operation::get_index_directory:
+      return {.text = create_index_directory()};
     case Operation::finish_hashing:
       records_.get_hashes().wait_for_hashing();
       return {};

@@ -103,6 +103,11 @@ class FileServer {
                                      std::uint64_t last_position);
   /// See Operation::report_protection.
   void record_protection(const Request& request, const Access& access);
+  // See the Operations, and UntrackedPaths.
+  FileReply watch_pattern(const Request& request);
+  FileReply record_input_part(const Request& request);
+  std::string create_index_directory();
+  void forget_untracked_paths();
   FileReply handle_output_request(const Request& request);
   FileReply locate_file(const Request& request, const std::string& path, const Access& access);
   FileReply start_execution(const Request& request);

@@ -156,7 +156,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     const std::string target = std::filesystem::read_symlink(state.location, error);
     if (error && state.location == state.first_path) throw RetryRequest{};  // The writer has just removed it.
     if (error) throw std::system_error(error);
-    if (access.caller.scope != Scope::runtime && is_input(state))
+    if (access.caller.scope != Scope::runtime && !access.caller.is_untracked && is_input(state))
       records_.get_repeated_inputs().repeat_link(state.first_path, target, access.caller.scope);
     const std::vector<std::string> target_names = absl::StrSplit(target, '/', absl::SkipEmpty());
     names.insert(names.begin(), target_names.begin(), target_names.end());

@@ -11,6 +11,7 @@
 #include "files/server/path_notes.hpp"
 #include "files/server/path_usages.hpp"
 #include "files/server/task_states.hpp"
+#include "files/server/untracked_paths.hpp"
 #include "files/server/view_options.hpp"
 
 namespace reprise::files {
@@ -48,6 +49,7 @@ class FileView {
   InputRecords& get_records() { return records_; }
   PathHistories& get_histories() { return histories_; }
   HistoryStores& get_history_stores() { return history_stores_; }
+  UntrackedPaths& get_untracked_paths() { return untracked_paths_; }
   PathNotes& get_path_notes() { return path_notes_; }
   OutputResolver& get_output_resolver() { return output_resolver_; }
 
@@ -127,6 +129,7 @@ class FileView {
   PathHistories histories_{*this};
   Overlay overlay_;
   PathUsages usages_;
+  UntrackedPaths untracked_paths_;
   TaskStates task_states_{options_.private_directory};
   PathNotes path_notes_{*this};
   OutputResolver output_resolver_;

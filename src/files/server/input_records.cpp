@@ -22,6 +22,7 @@ constexpr const char* directories_key = ".";
 constexpr const char* output_use_key = "./";
 constexpr const char* resumes_key = "../";
 constexpr const char* start_time_key = "./.";
+constexpr const char* parts_key = "../.";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
@@ -69,7 +70,11 @@ InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::s
       record_count_(record_count),
       find_original_(std::move(find_original)),
       has_other_machines_(has_other_machines),
-      log_(std::move(log_options), role, journal, working_directory_) {
+      log_(std::move(log_options), role, journal, working_directory_),
+      parts_(journal, role, working_directory_, log_, repeated_inputs_, hashes_, has_other_machines,
+             {std::bind_front(&InputRecords::is_of_other_branch, this), [this](const std::string& path) {
+                return !accepted_paths_.empty() && accepted_paths_.contains(std::filesystem::weakly_canonical(path));
+              }}) {
   ++record_count_;  // Every checkpoint has the working directory.
 }
 
@@ -113,6 +118,16 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
     // Rank 0 learns of a task's input only at the next checkpoint.
     hashes_.start_hashing_once(file.location, record.fingerprint, role_.epoch);
   }
+}
+
+void InputRecords::record_part(InputPart part, const std::string& file_path) {
+  parts_.record_part(std::move(part), file_path);
+  ++record_count_;
+}
+
+void InputRecords::record_copy(InputPart part, const FileState& file, const std::vector<std::string>& members) {
+  parts_.record_copy(std::move(part), file, members);
+  ++record_count_;
 }
 
 void InputRecords::record_link(const FileState& file, std::uint64_t position) {
@@ -303,6 +318,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   is_resume_ = is_resume;
   resumes_ = decode_resumes(document);
   if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch, is_legacy_branch});
+  parts_.expect_parts(document.value(parts_key, ""), position, is_resume);
   ++record_count_;
   for (auto& [path, known] : known_records_) {
     // Issuing runs ahead, so a checkpoint also has records from after its position.
@@ -373,13 +389,18 @@ std::string InputRecords::take_new_records() {
     if (!is_ready(hash->second)) throw RetryRequest{};
     own_records_.at(hash->first).fingerprint.whole_hash = hash->second.get();
   }
+  const std::string parts = parts_.take_new_parts();
   Records records;
   for (const std::string& path : std::exchange(unsent_paths_, {})) records[path] = own_records_.at(path);
-  return encode_document(encode_records(records));
+  nlohmann::json document = encode_records(records);
+  if (!parts.empty()) document[parts_key] = parts;
+  return encode_document(document);
 }
 
 void InputRecords::merge_records(std::string_view bytes) {
-  for (const auto& [path, record] : decode_records(decode_document(bytes))) {
+  const nlohmann::json document = decode_document(bytes);
+  if (document.contains(parts_key)) parts_.merge_parts(document.at(parts_key).get<std::string>());
+  for (const auto& [path, record] : decode_records(document)) {
     if (assumed_paths_.erase(path) != 0) known_records_.erase(path);  // That node has compared the two.
     InputRecord& known = known_records_[path];
     if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint))
@@ -437,6 +458,7 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
   document[start_time_key] = start_time_;
+  if (std::string parts = parts_.encode_latest_parts(); !parts.empty()) document[parts_key] = std::move(parts);
   if (has_used_outputs_) document[output_use_key] = true;
   for (const Resume& resume : resumes_)
     document[resumes_key].push_back(
@@ -473,7 +495,7 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
         entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key ||
-        entry.key() == start_time_key)
+        entry.key() == start_time_key || entry.key() == parts_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

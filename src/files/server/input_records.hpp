@@ -5,6 +5,7 @@
 #include <set>
 
 #include "files/server/content_hashes.hpp"
+#include "files/server/input_parts.hpp"
 #include "files/server/repeated_inputs.hpp"
 
 namespace reprise::files {
@@ -91,6 +92,11 @@ class InputRecords {
   /// Starting the runtime's executable does not make it an input, because ProgramIdentity compares and pins it.
   /// Reading it does, since a read gets the original.
   void exclude_executable(const std::string& path);
+  // See InputParts.
+  void record_part(InputPart part, const std::string& file_path);
+  void record_copy(InputPart part, const FileState& file, const std::vector<std::string>& members);
+  [[nodiscard]] bool has_own_record(const std::string& path) const { return own_records_.contains(path); }
+  InputParts& get_parts() { return parts_; }
   InputLog& get_log() { return log_; }
   RepeatedInputs& get_repeated_inputs() { return repeated_inputs_; }
   /// Call at the end of a fast-forward.
@@ -164,6 +170,7 @@ class InputRecords {
   InputLog log_;
   RepeatedInputs repeated_inputs_{log_, journal_, role_, working_directory_, has_other_machines_};
   ContentHashes hashes_{journal_};
+  InputParts parts_;
   std::map<std::string, HashQueue::Hash> pending_hashes_;  ///< Of `own_records_`.
   Records own_records_;
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.

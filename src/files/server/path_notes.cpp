@@ -64,7 +64,14 @@ void PathNotes::record_task_inputs(const std::string& directory) {
 }
 
 bool PathNotes::has_task_inputs(const std::string& directory) {
-  return read_note(task_read_note_kind, directory + "/.").has_value();
+  const std::string group = get_chunk_group(directory);
+  return read_note(task_read_note_kind, directory + "/.") ||
+         (group != directory && read_note(task_read_note_kind, group + "/."));
+}
+
+std::string PathNotes::get_chunk_group(const std::string& directory) {
+  const std::string parent = strip_chunk_directories(directory);
+  return parent == directory ? directory : parent + "/0";
 }
 
 }  // namespace reprise::files

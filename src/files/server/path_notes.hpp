@@ -35,6 +35,8 @@ class PathNotes {
   /// A task opens an original in `directory`.
   void record_task_inputs(const std::string& directory);
   bool has_task_inputs(const std::string& directory);
+  /// The directory whose task inputs stand for those of all that differ from `directory` only in numbers at the end.
+  static std::string get_chunk_group(const std::string& directory);
 
  private:
   void write_note(std::string_view kind, const std::string& path, std::uint64_t value);

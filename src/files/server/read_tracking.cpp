@@ -36,6 +36,13 @@ void record_lookup(FileView& view, const FileState& file, const Access& access) 
     view.get_path_notes().record_absence(file);
   view.get_usages().add_dependence(file, Dependence::existence, access.caller.scope);
   check_original(view, file, view.get_role().is_writer());
+  if (access.caller.is_untracked) {
+    // The usage of these files makes the writer keep their store, if an output replaces that.
+    const bool is_group_metadata = file.path.ends_with("/.zgroup") || file.path.ends_with("/zarr.json");
+    if (view.is_input(file) && !file.is_directory() && !(is_group_metadata && file.exists()))
+      view.get_untracked_paths().add_entry({file.first_path, view.get_content_key(file), read_file_id(file.location)});
+    return;
+  }
   // The runtime's own tasks create the directories of outputs.
   if (view.is_input(file) && !(access.caller.is_internal && file.is_directory()))
     view.get_records().record_lookup(file, access.caller);
@@ -74,7 +81,7 @@ FileState require_content(FileView& view, FileState file, const Access& access) 
 FileState record_read(FileView& view, const FileState& file, const Access& access, InputUse use) {
   check_original(view, file, true);
   FileState located_file = require_content(view, file, access);
-  if (!view.is_input(located_file)) return located_file;
+  if (!view.is_input(located_file) || access.caller.is_untracked) return located_file;
   view.get_records().record_read(located_file, access.caller, use);
   if (access.caller.scope == Scope::program) view.get_records().record_link(located_file, access.caller.position);
   return located_file;

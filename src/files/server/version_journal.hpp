@@ -107,6 +107,11 @@ class VersionJournal {
   }
   /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.
   std::string get_inode_path(std::uint64_t inode);
+  /// In the run directory, even if the versions are in the working directory.
+  const Path& get_home_directory() {
+    open_directory();
+    return home_directory_;
+  }
   /// See CheckpointOutputs.
   Path get_output_directory() {
     open_directory();

@@ -146,6 +146,7 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
   if (!is_declaration && change.kind != FileKind::absent) record_rights_change(path);
   if (!is_declaration) view_.get_output_resolver().remove_missing_output(path);
   records_.get_log().add_change(path);
+  pattern_watches_.add_change(path, is_declaration);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   const std::int64_t time =
@@ -226,8 +227,10 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
 }
 
 // A task writes its note and then reads the journal, and the writer does the reverse, so one of them sees the other.
-void ViewEditor::announce_task_read(const FileState& file) {
-  const std::string directory = get_parent_path(file.first_path);
+void ViewEditor::announce_task_read(const FileState& file, const Caller& caller) {
+  std::string directory = get_parent_path(file.first_path);
+  // A store may have a directory for each chunk.
+  if (caller.is_untracked) directory = PathNotes::get_chunk_group(directory);
   if (file.source != FileSource::original || !task_directories_.insert(directory).second) return;
   path_notes_.record_task_inputs(directory);
   if (journal_.read_new_entries(file.first_path)) throw RetryRequest{};
@@ -254,6 +257,7 @@ void ViewEditor::prepare_modification(const FileState& file, const Access& acces
   const FileId id = read_file_id(file.location);
   (open_flags & O_TRUNC) != 0 ? task_reads_.add_write(id, access.caller.position)
                               : task_reads_.add_change(id, access.caller.position);
+  file.link_count > 1 ? pattern_watches_.add_linked_change(id) : pattern_watches_.add_change(file.path);
   ++change_count_;
   ++counters_.write_access_count;
 }

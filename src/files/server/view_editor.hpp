@@ -8,6 +8,7 @@
 #include "files/server/file_view.hpp"
 #include "files/server/local_rights.hpp"
 #include "files/server/output_history.hpp"
+#include "files/server/pattern_watches.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/task_reads.hpp"
 
@@ -20,6 +21,7 @@ class ViewEditor {
   ViewEditor(FileView& view, Counters& counters) : view_(view), counters_(counters) {}
 
   PrivateFiles& get_private_files() { return private_files_; }
+  PatternWatches& get_pattern_watches() { return pattern_watches_; }
   TaskReads& get_task_reads() { return task_reads_; }
   OutputHistory& get_output_history() { return output_history_; }
   DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
@@ -35,7 +37,7 @@ class ViewEditor {
   /// no descriptor, and changes nothing, unless this is the writer and no task can be reading that inode.
   Descriptor adopt_original(const FileState& file, const Access& access, int open_flags);
   /// Call this before a task opens the original `file`. Throws RetryRequest if the file must be resolved again.
-  void announce_task_read(const FileState& file);
+  void announce_task_read(const FileState& file, const Caller& caller);
   /// Call this between opening the program's own `file` and changing its content.
   void prepare_modification(const FileState& file, const Access& access, int open_flags);
   /// `mask` is the umask of the caller.
@@ -137,6 +139,7 @@ class ViewEditor {
   PathNotes& path_notes_ = view_.get_path_notes();
   Counters& counters_;
   PrivateFiles private_files_{view_.get_options().private_directory};
+  PatternWatches pattern_watches_{view_};
   TaskReads task_reads_{view_, counters_};
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};

@@ -108,8 +108,13 @@ std::vector<std::size_t> choose_chunk_shape(int file, int variable, const std::v
   if (nc_inq_var_chunking(file, variable, &storage, chunk_shape.data()) != NC_NOERR || storage != NC_CHUNKED)
     std::ranges::fill(chunk_shape, 1);
   std::size_t length = 1;
-  for (std::size_t dimension = 0; dimension < shape.size(); ++dimension)
-    length *= chunk_shape[dimension] = std::max<std::size_t>(1, std::min(chunk_shape[dimension], shape[dimension]));
+  // The boxes of a record must not depend on the number of records, which may grow.
+  for (std::size_t dimension = 0; dimension < shape.size(); ++dimension) {
+    if (dimension != 0)
+      chunk_shape[dimension] = std::max<std::size_t>(1, std::min(chunk_shape[dimension], shape[dimension]));
+    length *= chunk_shape[dimension];
+  }
+  if (!shape.empty()) chunk_shape[0] = std::max<std::size_t>(1, std::min(chunk_shape[0], shape[0]));
   for (std::size_t dimension = shape.size(); dimension-- != 0 && shape[dimension] != 0;) {
     // The leading dimension may be that of records, of which a reader needs few at a time.
     const std::size_t max_length = dimension == 0 ? min_chunk_length / 8 : min_chunk_length;
@@ -119,6 +124,27 @@ std::vector<std::size_t> choose_chunk_shape(int file, int variable, const std::v
     chunk_shape[dimension] = enlarged;
   }
   return chunk_shape;
+}
+
+/// Returns the labels of a coordinate of text, or null for any other variable.
+json read_labels(int file, int variable, nc_type type, const std::vector<std::size_t>& shape) {
+  if (type == NC_STRING && shape.size() == 1) {
+    std::vector<char*> texts(shape[0]);
+    check_status(nc_get_var_string(file, variable, texts.data()), "read a coordinate");
+    json labels = json::array();
+    for (const char* text : texts) labels.push_back(text != nullptr ? text : "");
+    nc_free_string(texts.size(), texts.data());
+    return labels;
+  }
+  if (type != NC_CHAR || shape.size() != 2) return nullptr;
+  std::string text(shape[0] * shape[1], '\0');
+  check_status(nc_get_var_text(file, variable, text.data()), "read a coordinate");
+  json labels = json::array();
+  for (std::size_t index = 0; index < shape[0]; ++index) {
+    const std::string label = text.substr(index * shape[1], shape[1]).c_str();
+    labels.push_back(label.substr(0, label.find_last_not_of(' ') + 1));
+  }
+  return labels;
 }
 
 json describe_variables(int file) {
@@ -132,7 +158,8 @@ json describe_variables(int file) {
     int rank = 0;
     check_status(nc_inq_var(file, variable, name.data(), &type, &rank, dimension_ids.data(), nullptr),
                  "list the variables");
-    json& description = variables[name.data()];
+    const std::string variable_name = name.data();
+    json& description = variables[variable_name];
     std::vector<std::size_t> shape(rank);
     std::vector<std::string> dimensions;
     for (int index = 0; index < rank; ++index) {
@@ -149,6 +176,8 @@ json describe_variables(int file) {
                    {"chunks", choose_chunk_shape(file, variable, shape)},
                    {"dimensions", dimensions},
                    {"attributes", read_attributes(file, variable)}};
+    if (number_type == nullptr && rank != 0 && dimensions[0] == variable_name)
+      description["attributes"][labels_attribute] = read_labels(file, variable, type, shape);
   }
   return variables;
 }
