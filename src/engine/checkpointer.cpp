@@ -31,6 +31,12 @@ void Checkpointer::on_tick() {
   if (stream_.layout.node_index == 0 && !is_end_proposed_) propose_checkpoint();
 }
 
+void Checkpointer::acknowledge_request() {
+  if (!acknowledgement_ || service_->get_acknowledged_position() < *unacknowledged_position_) return;
+  (*acknowledgement_)->set_ready();
+  acknowledgement_.reset();
+}
+
 void Checkpointer::propose_checkpoint() {
   using Request = CheckpointService::Request;
   const bool is_in_progress = barrier_.is_pending() || unacknowledged_position_;

@@ -32,6 +32,8 @@ class Checkpointer {
   [[nodiscard]] bool is_acknowledged() const { return !unacknowledged_position_; }
   /// `idle_duration` is the time since the node last ran an operation.
   void on_tick();
+  /// The part of on_tick() that any thread may do: it sets the future of a requested checkpoint, which a task may need.
+  void acknowledge_request();
 
  private:
   void propose_checkpoint();

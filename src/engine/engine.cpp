@@ -67,8 +67,6 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
       divergence_detector_(stream.layout, stream.context.options.stall_report_interval, messenger_, executor_,
                            collectives_) {
   check_latency(stream.context.clock->get_time());
-  // A relay whose own tasks have finished may block in the program, on a node that is waiting for the relayed frame.
-  if (stream.context.options.are_launches_synchronous) messenger_.get_outbox().disable_relays();
   tracer_.invalidate_owners();
   stream_.diagnostics.get_recorder().record_share_change();
   stream_.block_until = [this](const std::function<bool()>& is_done) {

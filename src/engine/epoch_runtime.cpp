@@ -1,5 +1,7 @@
 #include "engine/epoch_runtime.hpp"
 
+#include "files/server_link.hpp"
+
 namespace reprise {
 namespace {
 
@@ -7,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration drain_timeout = 30s;
 constexpr Duration abort_drain_timeout = 1s;
+constexpr Duration max_starvation_duration = 5s;
 
 }  // namespace
 
@@ -23,6 +26,28 @@ EpochRuntime::EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resume
   engine_.get_messenger().set_control_handler(
       Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
   engine_.publish_mark();
+  // The nodes of a simulation share one thread, and their programs never leave the runtime.
+  if (stream_.layout.node_count > 1 && stream_.context.clock == &get_system_clock())
+    service_thread_.emplace(stream_, std::bind_front(&EpochRuntime::serve_peers, this));
+}
+
+void EpochRuntime::serve_peers(Duration absence_duration) {
+  checkpointer_.acknowledge_request();
+  get_executor().serve_peers();
+  // With one worker, tasks run only on the program's thread, and rank 0 may need them to get to that file call.
+  const std::uint64_t count = files::count_long_waits();
+  if (std::exchange(long_wait_count_, count) != count && absence_duration >= max_starvation_duration &&
+      stream_.context.options.worker_count == 1 && get_executor().has_ready_task()) {
+    stream_.context.supervisor->restart_in_order(
+        "a thread or a command waits for a file call of rank 0, while the program keeps its node's only worker from "
+        "running tasks",
+        false);
+  }
+}
+
+void EpochRuntime::stop_threads() {
+  service_thread_.reset();
+  get_executor().stop();
 }
 
 void EpochRuntime::wait_for_value(FutureState& future) {
@@ -30,10 +55,6 @@ void EpochRuntime::wait_for_value(FutureState& future) {
   if (load_monitor_) load_monitor_->record_wait(future.position);
   block_until(
       [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });
-  // A restored value needs no message, so the report of the identity may still wait for its connection. The program
-  // may next join a thread that waits for node 0, which waits for that report.
-  if (!std::exchange(has_waited_, true) && stream_.layout.node_index != 0)
-    block_until([this] { return stream_.context.transport->get_queued_bytes() == 0; });
 }
 
 void EpochRuntime::wait_for_identity() {
@@ -60,7 +81,7 @@ void EpochRuntime::finish_run(CheckpointMetadata metadata) {
     return !engine_.get_messenger().has_deferred_messages() || stream_.context.clock->get_time() >= deadline;
   });
   drain_messages(drain_timeout);
-  engine_.get_executor().stop();
+  stop_threads();
 }
 
 void EpochRuntime::abort_run(const std::string& message) {
@@ -69,7 +90,7 @@ void EpochRuntime::abort_run(const std::string& message) {
   }
   engine_.send_to_children(Control::abort, message);
   drain_messages(abort_drain_timeout);
-  engine_.get_executor().stop();
+  stop_threads();
 }
 
 void EpochRuntime::drain_messages(Duration timeout) {

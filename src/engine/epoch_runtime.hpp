@@ -6,6 +6,7 @@
 #include "engine/checkpointer.hpp"
 #include "engine/future_router.hpp"
 #include "engine/placement_controller.hpp"
+#include "engine/service_thread.hpp"
 #include "engine/skew_limiter.hpp"
 
 namespace reprise {
@@ -17,7 +18,7 @@ struct EpochInterruption {};
 class EpochRuntime {
  public:
   EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resumer);
-  ~EpochRuntime() { engine_.get_executor().stop(); }
+  ~EpochRuntime() { stop_threads(); }
 
   Engine& get_engine() { return engine_; }
   Executor& get_executor() { return engine_.get_executor(); }
@@ -61,6 +62,9 @@ class EpochRuntime {
   void drain_messages(Duration timeout);
   void on_tick(Duration now, Duration idle_duration);
   void count_field_bytes();
+  /// For the ServiceThread. The program has been outside the runtime for `absence_duration`.
+  void serve_peers(Duration absence_duration);
+  void stop_threads();
 
   Stream& stream_;
   Engine engine_;
@@ -72,7 +76,8 @@ class EpochRuntime {
   std::unique_ptr<LoadMonitor> load_monitor_;                  ///< Null with one node or static placement.
   std::unique_ptr<PlacementController> placement_controller_;  ///< Also null on other nodes than node 0.
   bool is_interruptible_ = false;
-  bool has_waited_ = false;
+  std::uint64_t long_wait_count_ = 0;            ///< The last result of files::count_long_waits().
+  std::optional<ServiceThread> service_thread_;  ///< Only with several nodes.
 };
 
 }  // namespace reprise

@@ -151,12 +151,25 @@ void EventLoop::serve_network(bool may_block) {
     now_ = batch_start_time;
     return;
   }
+  // No lane of a compiled fragment wakes this thread.
+  poll_from_other_thread(scheduler_.is_running_fragments() ? tick_interval : max_sleep_duration);
+}
+
+void EventLoop::poll_from_other_thread(Duration timeout) {
   messenger_.flush();
   const bool can_sleep = scheduler_.announce_progress_sleep() && !runner_.has_posted_results();
-  // No lane of a compiled fragment wakes this thread.
-  const Duration timeout = scheduler_.is_running_fragments() ? tick_interval : max_sleep_duration;
   messenger_.poll(can_sleep ? timeout : Duration::zero());
   scheduler_.announce_wakeup();
+}
+
+void EventLoop::serve_peers() {
+  do {
+    retire_operations();
+  } while (scheduler_.run_transfers() != 0);
+  const bool has_workers = options_.worker_count > 1;
+  if (has_workers) scheduler_.hand_over_work();
+  // A worker does not wake this thread for a fence, which needs only its operations to be retired.
+  poll_from_other_thread(has_workers && !scheduler_.is_drained() ? tick_interval : max_sleep_duration);
 }
 
 void EventLoop::wait_for_event() {

@@ -81,6 +81,8 @@ class EventLoop final : public ExecutionState {
     messenger_.flush();
     messenger_.poll(Duration::zero());
   }
+  /// For another thread, while the program is outside the runtime. Runs no task, and blocks until the next event.
+  void serve_peers();
   /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
   void flush_before_return() { schedule_.has_slack() ? messenger_.flush_immediate_frames() : messenger_.flush(); }
 
@@ -173,6 +175,8 @@ class EventLoop final : public ExecutionState {
   void count_idle_time();
   /// On another thread, while the issuing thread runs a task.
   void serve_network(bool may_block);
+  /// Sends all frames, and blocks for at most `timeout` unless a transfer or a result is ready.
+  void poll_from_other_thread(Duration timeout);
   /// Polls the sockets too if `full_poll_interval` has passed since that was last done.
   bool poll_without_blocking(Duration full_poll_interval);
   void poll_between_batches();

@@ -41,6 +41,8 @@ class Executor {
   }
   void flush_before_return() { loop_.flush_before_return(); }
   void send_ready_messages() { loop_.send_ready_messages(); }
+  void serve_peers() { loop_.serve_peers(); }
+  [[nodiscard]] bool has_ready_task() const { return scheduler_.has_work(); }
   void make_progress() { loop_.make_progress(); }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }

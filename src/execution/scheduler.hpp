@@ -152,6 +152,12 @@ class Scheduler {
   }
   /// Whether an operation can run or retire, or a worker has failed.
   [[nodiscard]] bool has_event() const;
+  /// Whether a worker's queue has an operation.
+  [[nodiscard]] bool has_work() const;
+  /// Wakes another worker for the operations that the issuing thread has left in its queues.
+  void hand_over_work() {
+    if (workers_[0].has_work()) wake_for_work(0);
+  }
   /// Advances get_first_pending().
   void retire_operations() {
     if (has_compiled_fragments()) return retire_fragments();
@@ -278,7 +284,6 @@ class Scheduler {
   /// Among `worker_index` and a few later workers, the first whose next ready task has the earliest round.
   std::size_t find_earliest_worker(std::size_t worker_index);
   Operation* find_operation(std::size_t worker_index);
-  [[nodiscard]] bool has_work() const;
   bool wake_worker(std::size_t worker_index);
   void wake_for_work(std::size_t worker_index);
   void start_threads();

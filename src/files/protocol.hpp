@@ -310,6 +310,7 @@ struct Counters {
   /// A process sets this after `unserved_path`, instead of starting that program in a container.
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;
+  std::atomic<std::uint64_t> long_wait_count;  ///< Retries of calls that have waited several seconds for rank 0.
   std::atomic<bool> has_output_changes;   ///< See Operation::take_output_changes.
   std::atomic<bool> has_output_request;   ///< See Operation::get_requested_output.
   std::atomic<bool> has_history_request;  ///< See Operation::take_history_requests.
@@ -335,6 +336,8 @@ struct RuntimeHooks {
   bool (*wait_for_running_tasks)(std::uint64_t end_position, bool have_tasks_threads);
   /// Each thread that the runtime starts calls this first.
   void (*register_runtime_thread)();
+  /// As `wait_for_outputs`, before the issuing thread starts a child process.
+  void (*prepare_command)();
 };
 
 /// The library exports one of these as `interface_symbol`.

@@ -179,6 +179,8 @@ void report_stalled_launch(const std::string& task) {
   if (has_server()) report_stall(Operation::report_stalled_launch, task);
 }
 
+std::uint64_t count_long_waits() { return get_counters().long_wait_count; }
+
 std::vector<OutputChange> take_output_changes(bool is_first_call) {
   if (is_first_call ? !has_server() : !get_counters().has_output_changes) return {};
   const Operation operation = is_first_call ? Operation::list_output_changes : Operation::take_output_changes;

@@ -96,7 +96,7 @@ void Outbox::offer_relay(std::uint32_t peer, std::uint32_t relay) {
 
 void Outbox::send_due_frames() {
   const bool is_burst = due_channels_.size() > max_direct_frame_count;
-  if ((is_burst || offered_relay_count_ != 0) && are_relays_enabled_) relay_frames(is_burst);
+  if (is_burst || offered_relay_count_ != 0) relay_frames(is_burst);
   for (Channel* channel : due_channels_) send_frame(*channel);
   due_channels_.clear();
   send_large_payloads();

@@ -46,7 +46,6 @@ class Outbox {
   [[nodiscard]] bool has_borrowed_payloads() const { return borrowed_count_ != 0; }
   void set_transfer_handler(TransferHandler& handler) { transfer_handler_ = &handler; }
 
-  void disable_relays() { are_relays_enabled_ = false; }
   /// The next frame to `peer` goes through `relay`, if that saves a connection to a peer that gets few frames.
   void offer_relay(std::uint32_t peer, std::uint32_t relay);
   /// The next frame to `peer` carries the mark. Otherwise every 16th does.
@@ -154,7 +153,6 @@ class Outbox {
   std::size_t queued_bytes_ = 0;
   std::size_t borrowed_count_ = 0;
   std::size_t offered_relay_count_ = 0;
-  bool are_relays_enabled_ = true;
 };
 
 }  // namespace reprise

@@ -48,7 +48,7 @@ files::Caller describe_code() {
   caller.can_wait = true;
   if (frontend->is_closed()) return caller;
   caller.position += frontend->get_backend().count_unreleased_positions();
-  caller.oldest_task_position = std::min(frontend->position, frontend->get_backend().get_oldest_task_position());
+  caller.oldest_task_position = detail::Frontend::finished_position;
   return caller;
 }
 
@@ -89,6 +89,13 @@ void prepare_library_lock() {
   if (has_outputs && describe_caller().can_wait) wait_for_outputs(0, true);
 }
 
+/// A command may wait for its twin on rank 0, whose program may need this node's tasks to get there. With one worker,
+/// they run only on this thread.
+void prepare_command() {
+  const RuntimeOptions& options = hooked_frontend.load()->context.options;
+  wait_for_outputs(0, has_outputs && options.worker_count == 1 && options.node_count > 1);
+}
+
 bool is_in_task() { return active_task.type != nullptr; }
 
 const void* get_thread() { return &active_task; }
@@ -125,7 +132,7 @@ constexpr files::RuntimeHooks hooks{
     describe_caller,     [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
     is_in_task,          get_thread,
     describe_thread,     wait_for_running_tasks,
-    register_task_thread};
+    register_task_thread, prepare_command};
 
 }  // namespace
 

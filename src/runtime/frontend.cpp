@@ -16,6 +16,7 @@ std::atomic<std::uint64_t> IssueState::next_position = 0;
 
 Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::move(context)) {
   const RuntimeScope scope;
+  const ServiceLock::Guard guard(service_lock);
   state.frontend = this;
   state.cursor = &no_prediction;
   backend_ = this->context.options.is_sequential ? create_sequential_backend(*this) : create_parallel_backend(*this);
@@ -28,6 +29,7 @@ Frontend::~Frontend() {
   set_ordered_context(nullptr);
   const InterpreterLockRelease release;
   const RuntimeScope scope;
+  const ServiceLock::Guard guard(service_lock);
   backend_.reset();
 }
 
@@ -131,11 +133,16 @@ FutureHeader* IssueState::create_future(const TaskType& task, Form form, std::ui
   return &future;
 }
 
-void IssueState::hold_futures(const LaunchRecord& record) const { frontend->get_backend().hold_futures(record); }
+void IssueState::hold_futures(const LaunchRecord& record) const {
+  const ServiceLock::Guard guard(frontend->service_lock);
+  frontend->get_backend().hold_futures(record);
+}
 
 std::uint64_t IssueState::end_fragment() const {
-  frontend->released_futures.clear();
-  frontend->call_backend([](Backend& backend) { backend.end_fragment(); });
+  frontend->call_backend([this](Backend& backend) {
+    frontend->released_futures.clear();
+    backend.end_fragment();
+  });
   return argument_digest;
 }
 

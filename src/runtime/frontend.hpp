@@ -32,7 +32,10 @@ class Frontend : public Stream {
     check_usable();
     const InterpreterLockRelease release;
     const RuntimeScope scope;
+    const ServiceLock::Guard guard(service_lock);
     try {
+      if (service_failure) [[unlikely]]
+        std::rethrow_exception(service_failure);
       is_in_backend.store(true, std::memory_order_relaxed);
       const absl::Cleanup cleanup = [this] {
         is_in_backend.store(false, std::memory_order_relaxed);

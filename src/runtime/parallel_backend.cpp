@@ -195,10 +195,7 @@ class ParallelBackend final : public Backend {
       return has_served && (!should_drain || epoch.get_executor().is_drained()) &&
              epoch.get_engine().are_outputs_published();
     });
-    if (stream_.layout.node_index == 0) return;
-    // This thread may next block on a child process that waits for node 0, which may need the queued messages.
-    epoch.get_executor().send_ready_messages();
-    epoch.block_until([this] { return stream_.context.transport->get_queued_bytes() == 0; });
+    epoch.get_executor().send_ready_messages();  // The ServiceThread would take longer.
   }
 
   bool exchange_loop_state(detail::LoopState& state) override {

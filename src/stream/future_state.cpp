@@ -1,5 +1,7 @@
 #include "stream/future_state.hpp"
 
+#include "stream/stream.hpp"
+
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -62,14 +64,18 @@ void FutureState::call_when_ready(std::function<void()> waiter) {
 void detail::release_future(FutureHeader* future) noexcept {
   FutureState& state = get_state(future);
   constexpr std::size_t max_logged_bytes = std::size_t{64} << 10;  // A larger value is not worth saving twice.
-  if (state.is_linked() && !(state.is_logged && state.value.size() > max_logged_bytes))
-    state.released_futures->emplace_back(state);
+  std::optional<ServiceLock::Guard> guard;
+  if (state.is_linked()) {
+    guard.emplace(state.stream->service_lock);
+    if (!state.is_logged || state.value.size() <= max_logged_bytes) state.stream->released_futures.emplace_back(state);
+  }
   state.unlink();
+  state.has_handle = false;
   if (state.reference_count == 0) delete &state;
 }
 
 FutureReference::~FutureReference() {
-  if (state_ != nullptr && --state_->reference_count == 0 && state_->handle_count == 0) delete state_;
+  if (state_ != nullptr && --state_->reference_count == 0 && !state_->has_handle) delete state_;
 }
 
 void append_entry(std::string& entries, std::uint64_t key, std::string_view value) {

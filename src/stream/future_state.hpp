@@ -18,6 +18,7 @@ namespace reprise {
 
 class FutureReference;
 class ResultBuffer;
+struct Stream;
 
 using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -38,6 +39,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   bool is_logged = false;    ///< The program has waited for the value, so a fast-forward finds it in the wait log.
   /// Its reduction may omit nodes, whose digests are then not compared. The program must not see the value before that.
   bool is_unverified = false;
+  bool has_handle = false;  ///< Unlike `handle_count`, it changes only under a ServiceLock::Guard.
   bool is_counted = false;  ///< A fragment has counted the value against the window of bytes.
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
@@ -46,7 +48,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
-  std::vector<FutureReference>* released_futures = nullptr;  ///< Of its Stream.
+  Stream* stream = nullptr;  ///< Valid while the future is among its live ones.
   absl::InlinedVector<std::function<void()>, 2> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
 

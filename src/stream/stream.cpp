@@ -21,6 +21,7 @@ std::vector<DynamicFuture> Stream::hold_released_futures() {
   for (const FutureReference& future : std::exchange(released_futures, {})) {
     if (is_following()) break;
     live_futures.push_back(*future);
+    future->has_handle = true;
     handles.emplace_back(&*future);
   }
   return handles;

@@ -9,6 +9,7 @@
 #include "placement/placement.hpp"
 #include "stream/future_state.hpp"
 #include "stream/node_context.hpp"
+#include "stream/service_lock.hpp"
 
 namespace reprise {
 
@@ -47,6 +48,10 @@ struct Stream {
 
   detail::IssueState& state;
   NodeContext context;
+  ServiceLock service_lock{[this] {
+    if (context.transport) context.transport->wake();
+  }};
+  std::exception_ptr service_failure;  ///< Of the ServiceThread. The program's next call of the backend throws it.
   NodeLayout layout;
   TileMap tile_map;  ///< For the launches from `position` on.
   Registry registry;
@@ -116,7 +121,8 @@ struct Stream {
     auto* future = new FutureState;
     future->position = future_position;
     future->type = type;
-    future->released_futures = &released_futures;
+    future->stream = this;
+    future->has_handle = true;
     live_futures.push_back(*future);
     return *future;
   }

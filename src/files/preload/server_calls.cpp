@@ -261,7 +261,7 @@ void prepare_child_process() {
   if (!is_in_task()) has_children = true;
   count_message(STDOUT_FILENO);
   prepare_inherited_descriptors();
-  if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
+  if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->prepare_command();
 }
 
 bool has_started_child() { return has_children; }

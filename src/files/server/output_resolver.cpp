@@ -62,6 +62,7 @@ OutputResolver::OutputResolver(FileView& view, Counters& counters)
       records_(view.get_records()),
       overlay_(view.get_overlay()),
       usages_(view.get_usages()),
+      counters_(counters),
       requests_(counters) {}
 
 // A task cannot wait for an output: it may occupy the only worker, or the thread that would confirm the output.
@@ -285,6 +286,8 @@ void OutputResolver::wait_for_writer(const FileState& file, const Access& access
 }
 
 void OutputResolver::retry_until_timeout(const FileState& file, const Access& access) const {
+  constexpr std::uint64_t long_wait_milliseconds = 5000;
+  if (access.waited_milliseconds >= long_wait_milliseconds) ++counters_.long_wait_count;
   if (access.waited_milliseconds < writer_timeout_milliseconds) throw RetryRequest{};
   throw Error(fmt::format("code outside tasks uses the output file {} on this node, but not on rank 0",
                           view_.format_path(file.path)));

@@ -95,6 +95,7 @@ class OutputResolver {
   InputRecords& records_;
   const Overlay& overlay_;
   PathUsages& usages_;
+  Counters& counters_;
   OutputRequests requests_;
   std::uint64_t published_position_ = 0;
   std::map<std::string, FileAttributes> missing_outputs_;  ///< By path.
