@@ -252,7 +252,8 @@ class Runtime {
   /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the
   /// loop counter and then every other variable that the loop changes: trivially copyable values (field handles
   /// included), futures, and sequences of either. On resume, the first call overwrites them with their values of the
-  /// iteration before the checkpoint's. Their values at that call must be those of the first run.
+  /// iteration before the checkpoint's. Their values at that call must be those of the first run. A span stands for its
+  /// elements, and a resume repeats the iterations in which it refers to others than in the first.
   template <class... Variables>
   void register_loop_state(detail::FirstLoopVariable first, Variables&... rest) {
     detail::LoopState state{first.site};
@@ -260,6 +261,7 @@ class Runtime {
     state.counter_size = state.bytes.size();
     state.end_variable();
     ((state.save(rest), state.end_variable()), ...);
+    if (!state.view_bounds.empty()) record_view_bounds(state.view_bounds);
     if (!exchange_loop_state(state)) return;
     first.load(state, first.address);
     (state.load(rest), ...);
@@ -336,6 +338,8 @@ class Runtime {
                                 CallSite site);
   /// Saves `state`; or, at the first call of a resume, replaces it with the checkpoint's and returns true.
   bool exchange_loop_state(detail::LoopState& state);
+  /// The next exchange_loop_state() sets no mark unless `bounds` are those of the first call.
+  void record_view_bounds(const std::vector<const void*>& bounds);
   /// For bindings that call detail::issue_launch inline.
   detail::IssueState& get_issue_state() { return state_; }
 

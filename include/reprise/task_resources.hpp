@@ -32,21 +32,6 @@ CacheInput get_input_bytes(const T& input) {
 }
 
 template <class T>
-concept CellView = requires(const T& view, void (*visit)(CacheInput)) {
-  view.for_each_block(visit);
-};
-
-/// Whether `T` is a range whose elements hold the addresses of their values.
-template <class T>
-constexpr bool has_indirect_elements() {
-  if constexpr (std::ranges::contiguous_range<const T>) {
-    using Element = std::ranges::range_value_t<T>;
-    return CellView<Element> || std::ranges::borrowed_range<Element> || has_indirect_elements<Element>();
-  }
-  return false;
-}
-
-template <class T>
 void append_input_bytes(const T& input, std::vector<CacheInput>& blocks) {
   if constexpr (CellView<T>) {
     input.for_each_block([&](CacheInput block) { blocks.push_back(block); });

@@ -469,7 +469,7 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
   if (registry_.has_ghost_cells()) plan_ghost_fills(launch, point, is_chained);
   if (is_chained) links_.add_use(chains_[detail::encode_placement(point.placement)].slice, true);
   const std::size_t first_type = draft_.access_types.size();
-  bool is_plain = !task.has_result && !launch.has_output() && !is_chained && !is_finite_checked_;
+  bool is_plain = !task.has_result && !launch.has_output() && !is_chained && !is_finite_checked_ && !is_checked_;
   bool has_discarded_ghost_cells = false;
   bool has_flat_grid_view = false;
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {

@@ -71,6 +71,8 @@ class ViewChecker {
   void invoke(const TaskType& task, const TaskContext& context);
   /// Leaves the running task if `address` belongs to one of its buffers. Async-signal-safe.
   void handle_fault(const std::byte* address);
+  /// Leaves the running task, which has crashed in a TrialScope. Async-signal-safe.
+  [[noreturn]] void abandon_trial() { siglongjmp(fault_target_, 1); }
 
  private:
   void select_buffers(const TaskContext& context);
@@ -89,22 +91,25 @@ class ViewChecker {
 };
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local ViewChecker* running_checker = nullptr;
-struct sigaction previous_action;
+std::array<struct sigaction, NSIG> previous_actions;
 
-void handle_segmentation_fault(int signal_number, siginfo_t* information, void* /*context*/) {
-  if (running_checker != nullptr && information->si_code > 0) {
+void handle_crash_signal(int signal_number, siginfo_t* information, void* /*context*/) {
+  const bool is_own_signal = information->si_code > 0 || information->si_code == SI_TKILL;
+  if (running_checker != nullptr && TrialScope::is_active && is_own_signal) running_checker->abandon_trial();
+  if (running_checker != nullptr && signal_number == SIGSEGV && information->si_code > 0) {
     running_checker->handle_fault(static_cast<const std::byte*>(information->si_addr));
   }
-  sigaction(signal_number, &previous_action, nullptr);
+  sigaction(signal_number, &previous_actions[signal_number], nullptr);
   if (information->si_code <= 0) std::raise(signal_number);  // A hardware fault recurs by itself.
 }
 
 void install_fault_handler() {
   struct sigaction action {};
-  action.sa_sigaction = handle_segmentation_fault;
+  action.sa_sigaction = handle_crash_signal;
   // With SA_NODEFER, the jump out of the handler need not restore the signal mask.
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
-  sigaction(SIGSEGV, &action, &previous_action);
+  for (const int signal_number : {SIGSEGV, SIGFPE, SIGILL, SIGABRT})
+    sigaction(signal_number, &action, &previous_actions[signal_number]);
 }
 
 bool is_read_only(const TaskContext& context, std::size_t index) {
@@ -174,7 +179,8 @@ void ViewChecker::invoke(const TaskType& task, const TaskContext& context) {
     }
     if (task.has_result) context.result->clear();
     if (context.staging_path != nullptr && !is_end_guarded) std::remove(context.staging_path);
-    if (!try_invoke(task, guarded_context)) throw Error(describe_fault(context));
+    if (!try_invoke(task, guarded_context))
+      throw Error(TrialScope::is_active ? "it crashed on changed inputs" : describe_fault(context));
   }
   for (std::size_t index = 0; index < views_.size(); ++index) {
     const std::span<std::byte> bytes = get_view_bytes(context, index);

@@ -13,6 +13,15 @@ namespace reprise {
 
 using Invoke = absl::FunctionRef<void(const TaskContext&)>;
 
+/// While one exists, a task of this thread runs on inputs that the program has not given it. A crash then only makes
+/// its Invoke throw.
+struct TrialScope {
+  TrialScope() { is_active = true; }
+  TrialScope(const TrialScope&) = delete;
+  ~TrialScope() { is_active = false; }
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local bool is_active = false;
+};
+
 /// A NaN and a large number, since a minimum or a comparison can hide either one.
 inline constexpr std::byte first_poison{0xff}, second_poison{0x43};
 

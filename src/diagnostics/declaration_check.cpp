@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <cstdio>
 #include <vector>
 
@@ -26,6 +27,43 @@ void poison_discarded_elements(const TaskContext& context, std::byte poison) {
       });
     }
   }
+}
+
+/// Returns the offsets in an element of the discarded view `index` that can be a structure's padding: the task has left
+/// the poison there in every element, and they end at an alignment that exceeds their number.
+std::vector<std::size_t> find_padding(const TaskContext& first, const TaskContext& second, std::size_t index) {
+  const auto [element, privilege, shape] = first.access_types[index];
+  if (privilege != Privilege::write_discard || element.stored_scalar != ScalarType::none ||
+      element.float_scalar != ScalarType::none)
+    return {};
+  std::vector<bool> is_assigned(element.size);
+  for_each_element_run(first, index, false, [&](std::size_t begin, std::size_t size) {
+    for (std::size_t offset = begin; offset < begin + size; ++offset) {
+      if (get_view_bytes(first, index)[offset] != first_poison ||
+          get_view_bytes(second, index)[offset] != second_poison)
+        is_assigned[offset % element.size] = true;
+    }
+  });
+  std::vector<std::size_t> offsets;
+  for (std::size_t begin = 0, end = 0; begin < element.size; begin = end + 1) {
+    for (end = begin; end < element.size && !is_assigned[end];) ++end;
+    if (begin == 0 || end - begin >= std::size_t{1} << std::countr_zero(end | element.size)) continue;
+    for (std::size_t offset = begin; offset < end; ++offset) offsets.push_back(offset);
+  }
+  return offsets;
+}
+
+/// Copies the bytes at the `offsets` of each element of the view `index`.
+void copy_padding(std::span<const std::size_t> offsets, std::size_t index, const TaskContext& source,
+                  const TaskContext& destination) {
+  const std::size_t element_size = source.access_types[index].element.size;
+  if (offsets.empty()) return;
+  for_each_element_run(source, index, false, [&](std::size_t begin, std::size_t size) {
+    for (std::size_t element = begin; element < begin + size; element += element_size) {
+      for (const std::size_t offset : offsets)
+        get_view_bytes(destination, index)[element + offset] = get_view_bytes(source, index)[element + offset];
+    }
+  });
 }
 
 /// The memory of those of `rows` that the view has.
@@ -78,6 +116,8 @@ void invoke_with_checked_declarations(const TaskType& task, const TaskContext& c
                                               Privilege::write_discard, &AccessType::privilege) != 0;
   std::optional<CopiedContext> repeated;
   std::optional<CopiedContext> split;
+  std::optional<CopiedContext> original;
+  if (has_discard) original.emplace(context);
   poison_discarded_elements(context, second_poison);
   if (task.radius) split.emplace(context);
   if (has_discard) {
@@ -86,7 +126,13 @@ void invoke_with_checked_declarations(const TaskType& task, const TaskContext& c
     poison_discarded_elements(context, first_poison);
   }
   invoke(context);
-  if (repeated) {
+  if (repeated && original) {
+    for (std::size_t index = 0; index < context.views.size(); ++index) {
+      const std::vector<std::size_t> offsets = find_padding(context, *repeated, index);
+      copy_padding(offsets, index, *original, context);
+      copy_padding(offsets, index, *original, *repeated);
+      if (split) copy_padding(offsets, index, *original, *split);
+    }
     std::string difference = find_difference(context, *repeated, true);
     if (difference.empty() && task.has_result && *context.result != *repeated->result) difference = "its result";
     if (!difference.empty()) {

@@ -95,7 +95,9 @@ void perturb_element(ElementType type, std::span<std::byte> element, std::byte b
   const std::size_t byte_index = type.scalar == ScalarType::float64 ? 5 : type.scalar == ScalarType::float32 ? 2 : 0;
   for (; !element.empty(); element = element.subspan(size)) {
     const std::span<std::byte> scalar = element.first(size);
-    if (!is_zero(scalar)) scalar[byte_index] ^= bits;
+    if (is_zero(scalar)) continue;
+    scalar[byte_index] ^= bits;
+    if (type.scalar != ScalarType::none && is_zero(scalar)) scalar[byte_index] = std::byte{2};  // It may be a divisor.
   }
 }
 
@@ -250,6 +252,7 @@ class GridChecker {
 
 bool GridChecker::try_invoke(const TaskContext& context) const {
   const FloatExceptionMask mask;
+  const TrialScope trial;
   bool has_succeeded = true;
   try {
     invoke_(context);

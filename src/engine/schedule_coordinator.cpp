@@ -14,6 +14,7 @@ ScheduleCoordinator::ScheduleCoordinator(const RuntimeOptions& options, Executor
       messenger_(messenger),
       tree_(tree),
       is_forced_(options.is_compilation_forced),
+      schedule_seed_(options.schedule_seed),
       window_bytes_(options.window_bytes),
       selector_(options.worker_count) {
   messenger_.set_control_handler(Control::schedule_choice, [this](std::uint32_t, std::string_view payload) {
@@ -23,14 +24,13 @@ ScheduleCoordinator::ScheduleCoordinator(const RuntimeOptions& options, Executor
 
 // The workers of a compiled fragment poll, so each needs a core. They record no event.
 bool ScheduleCoordinator::is_enabled(const RuntimeOptions& options) {
-  return options.worker_count > 1 && (options.may_spin || options.is_compilation_forced) && !options.is_profiling &&
-         !options.is_checked;
+  return options.worker_count > 1 && (options.may_spin || options.is_compilation_forced) && !options.is_profiling;
 }
 
 bool ScheduleCoordinator::should_compile(const Recording& recording) {
   // The window of bytes cannot block inside a compiled fragment.
   if (recording.transfer_bytes > window_bytes_ || !executor_.can_add_compiled_fragment()) return false;
-  if (is_forced_) return true;
+  if (is_forced_) return schedule_seed_ == 0 || detail::mix_hash(schedule_seed_, ++choice_count_) % 4 != 0;
   const bool has_contention = executor_.has_contention();
   if (!tree_.parent) selection_time_ = get_system_clock().get_time();
   // The operations in flight at a change belong to the previous scheduler, and are not measured.

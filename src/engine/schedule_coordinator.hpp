@@ -31,6 +31,8 @@ class ScheduleCoordinator {
   Messenger& messenger_;
   const NodeTree& tree_;
   bool is_forced_;
+  std::uint64_t schedule_seed_;
+  std::uint64_t choice_count_ = 0;
   std::size_t window_bytes_;
   bool is_compiled_ = false;
   bool is_closed_ = false;

@@ -10,6 +10,7 @@
 #include "execution/predicate.hpp"
 #include "execution/running_task.hpp"
 #include "execution/task_resources.hpp"
+#include "execution/task_threads.hpp"
 #include "output/output_service.hpp"
 #include "reprise/detail/issue_state.hpp"
 
@@ -50,6 +51,7 @@ inline void invoke_task(const TaskType& task, TaskContext& context, bool is_inde
   store_atomically(active_task.type, &task);
   active_task.caller_frame = __builtin_dwarf_cfa();
   apply_float_environment(record.float_environment);
+  apply_team_environment(record.float_environment);
   try {
     if (task.has_result) context.result->clear();
     active_task.is_checked = is_checked;

@@ -129,9 +129,9 @@ bool wait_for_running_tasks(std::uint64_t end_position, bool have_tasks_threads)
 }
 
 constexpr files::RuntimeHooks hooks{
-    describe_caller,     [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
-    is_in_task,          get_thread,
-    describe_thread,     wait_for_running_tasks,
+    describe_caller,      [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
+    is_in_task,           get_thread,
+    describe_thread,      wait_for_running_tasks,
     register_task_thread, prepare_command};
 
 }  // namespace

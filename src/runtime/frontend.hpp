@@ -30,6 +30,7 @@ class Frontend : public Stream {
   template <class Function>
   auto call_backend(const Function& function) {
     check_usable();
+    const TeamEnvironmentScope team_scope;
     const InterpreterLockRelease release;
     const RuntimeScope scope;
     const ServiceLock::Guard guard(service_lock);
@@ -59,6 +60,7 @@ class Frontend : public Stream {
 
   bool has_loaded_store = false;                      ///< Since the last save_fields.
   std::shared_ptr<StagedConstants> staged_constants;  ///< Of append_fields. Null before its first call.
+  std::vector<const void*> initial_view_bounds;       ///< The first LoopState::view_bounds that was not empty.
   static inline std::atomic<std::uint64_t> instance_count = 0;
   const std::uint64_t serial_number = ++instance_count;  ///< Among the runtimes of this process.
   /// Like IssueState::next_position. This node's tasks before it have finished.

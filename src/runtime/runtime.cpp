@@ -265,6 +265,11 @@ bool Runtime::exchange_loop_state(detail::LoopState& state) {
   return has_jumped;
 }
 
+void Runtime::record_view_bounds(const std::vector<const void*>& bounds) {
+  if (frontend_->initial_view_bounds.empty()) frontend_->initial_view_bounds = bounds;
+  frontend_->have_loop_views_moved = bounds != frontend_->initial_view_bounds;
+}
+
 void Runtime::report_progress(std::int64_t step, std::int64_t step_count, CallSite site) {
   frontend_->check_usable();
   if (step < 0 || step_count < 0) {

@@ -47,7 +47,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   std::uint64_t first_use_position = 0;  ///< If `is_used`: of its first consumer on any node.
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
-  std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
+  std::string value;         ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
   Stream* stream = nullptr;  ///< Valid while the future is among its live ones.
   absl::InlinedVector<std::function<void()>, 2> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.

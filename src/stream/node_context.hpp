@@ -54,6 +54,9 @@ struct RuntimeOptions {
   bool is_compilation_forced = false;
 
   // For tests and benchmarks.
+  /// Unless it is 0, a forced compilation leaves a random quarter of the fragments to the dynamic scheduler. May
+  /// differ.
+  std::uint64_t schedule_seed = 0;
   std::size_t strip_bytes = 32 << 10;      ///< Of one view in one call of a splittable task. May differ.
   std::uint32_t mean_trace_weight = 2048;  ///< A trace has at least 12 times this many launches.
   bool is_hash_constant = false;           ///< Every token hashes alike, so only exact comparison tells launches apart.

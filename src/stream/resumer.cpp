@@ -458,6 +458,8 @@ bool Resumer::can_mark_loop() {
   std::string obstacle = loop_->guard->find_lasting_obstacle();
   if (obstacle.empty() && stream_.registry.get_live_digest() != loop_->live_digest)
     obstacle = "the live fields or subsets differ from those at the start of the loop";
+  if (obstacle.empty() && stream_.have_loop_views_moved)
+    obstacle = "a span among the variables refers to other elements than at the start of the loop";
   if (obstacle.empty()) obstacle = loop_->guard->find_temporary_obstacle();
   if (!obstacle.empty() && stream_.context.supervisor && loop_->logged_obstacles.insert(obstacle).second) {
     stream_.context.supervisor->log_message(

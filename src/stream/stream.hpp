@@ -69,6 +69,8 @@ struct Stream {
   bool accepts_netcdf_extension = false;
   /// The position of the final checkpoint that the process has restored. A stream that ends at 0 needs none either.
   std::uint64_t final_checkpoint_position = 0;
+  /// A span among the loop variables has other bounds than at first. Addresses may differ between nodes.
+  bool have_loop_views_moved = false;
   bool has_python_exception = false;  ///< It ends the program, but std::uncaught_exceptions() does not count it.
   bool is_reading_store = false;  ///< The program is in a call whose tasks need the earlier outputs to be published.
   /// Set while there is an engine. Runs operations and moves messages until the predicate is true.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cfenv>
 #include <limits>
+#include <set>
 
 #include "runtime/modes.hpp"
 
@@ -156,6 +157,35 @@ TEST_P(ExactValues, SubsetOfAnotherGridNamesTheSameCellsOrIsRefused) {
     EXPECT_THAT(runtime.read(wide[runtime.create_box(runtime.create_grid({{4, 1}, {2, 1}}), {0, 0}, {2, 1})]),
                 ElementsAre(1, 2));
   });
+}
+
+TEST(Checksum, DistinguishesSmallTilesOfIntegers) {
+  const ClusterResult result = run_cluster(create_sequential_config(), [](Node& node) {
+    for (std::size_t tile_size = 1; tile_size <= 16; ++tile_size) {
+      const Partition tiles = node.runtime.create_partition(2 * tile_size, 2);
+      const Field<std::uint8_t> flags = node.runtime.create_field<std::uint8_t>("flags", tiles);
+      // Two tiles that are equal collide with two others if their bytes differ as their seeds do.
+      std::set<std::vector<std::uint8_t>> states;
+      for (std::size_t pair = 0; pair < tile_size * tile_size; ++pair) {
+        for (std::uint8_t bits = 0; bits < 64; ++bits) {
+          std::vector<std::uint8_t> values(2 * tile_size);
+          for (const std::size_t offset : {std::size_t{0}, tile_size}) {
+            values[offset + pair / tile_size] = bits / 8;
+            values[offset + pair % tile_size] = bits % 8;
+          }
+          states.insert(values);
+        }
+      }
+      std::set<std::uint64_t> checksums;
+      for (const std::vector<std::uint8_t>& values : states) {
+        node.runtime.write(flags[tiles.get_whole()], values);
+        checksums.insert(node.runtime.compute_checksum());
+      }
+      EXPECT_EQ(checksums.size(), states.size()) << tile_size;
+      node.runtime.destroy(flags);
+    }
+  });
+  EXPECT_EQ(result.nodes[0].error, "");
 }
 
 }  // namespace

@@ -1,16 +1,18 @@
 """What the arrays of the loop state have besides their values: an order in memory, and an identity."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ._values import copy_in_axis_order, encode_value, get_axis_order
+from ._reprise import Field
+from ._values import PLAIN_TYPES, copy_in_axis_order, encode_value, get_axis_order
 
 # The index of the first array that is the same object, and the axes from the slowest to the fastest.
 Layout = tuple[int, list[int]]
+TRACKED_TYPES = (list, dict, deque, np.ndarray, Field)
 
 
 def has_shared_objects(variables: tuple[Any, ...], arrays: list[NDArray[Any]]) -> bool:
@@ -84,3 +86,58 @@ def create_array_restorer(layouts: list[Layout]) -> Callable[[NDArray[Any]], NDA
         return array
 
     return restore_array
+
+
+def list_objects(value: Any, objects: list[Any]) -> list[Any]:
+    """Appends the containers, arrays and fields in value to objects, in preorder."""
+    if type(value) in TRACKED_TYPES:
+        objects.append(value)
+    if isinstance(value, (list, dict, deque, tuple)):
+        for member in value.values() if isinstance(value, dict) else value:
+            if type(member) not in PLAIN_TYPES:
+                list_objects(member, objects)
+    return objects
+
+
+class InitialObjects:
+    """The objects of the first iteration, for which the program may have other names. A jump changes them in place."""
+
+    def __init__(self) -> None:
+        self.objects: list[Any] | None = None
+        self.indices: dict[int, int] = {}
+
+    def find_indices(self, variables: tuple[Any, ...]) -> list[int]:
+        """Returns the index among the initial objects of each of list_objects(variables), or -1."""
+        objects = list_objects(variables, [])
+        if self.objects is None:
+            self.objects = objects
+            self.indices = {id(initial): index for index, initial in enumerate(objects)}
+        return [self.indices.get(id(current), -1) for current in objects]
+
+    def adopt_values(self, saved: Any, indices: Iterator[int]) -> Any:
+        """Returns saved, with its content in the initial objects where the result of find_indices names them."""
+        if type(saved) is tuple:
+            return tuple(self.adopt_values(member, indices) for member in saved)
+        if type(saved) not in TRACKED_TYPES:
+            return saved
+        index = next(indices)
+        objects = self.objects or []
+        target = objects[index] if 0 <= index < len(objects) and type(objects[index]) is type(saved) else saved
+        if isinstance(saved, np.ndarray):
+            if (target.shape, target.dtype) != (saved.shape, saved.dtype):
+                return saved
+            if target.flags.writeable:
+                target[...] = saved
+            return target if target.flags.writeable or target.tobytes() == saved.tobytes() else saved
+        if isinstance(saved, dict):
+            items = {key: self.adopt_values(member, indices) for key, member in saved.items()}
+            target.clear()
+            target.update(items)
+        elif not isinstance(saved, Field):
+            members = [self.adopt_values(member, indices) for member in saved]
+            target.clear()
+            target.extend(members)
+        return target
+
+
+INITIAL_OBJECTS = InitialObjects()

@@ -20,7 +20,8 @@ from . import _reprise
 from ._conversion import check_box_shape, convert_indices, convert_values
 from ._environment import observe_environment
 from ._error_state import isolate_error_states
-from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects, restore_shared_objects
+from ._loop_arrays import (INITIAL_OBJECTS, create_array_restorer, describe_arrays, has_shared_objects,
+                           restore_shared_objects)
 from ._modules import declare_modules
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._signature import check_skipped_bound_values
@@ -300,7 +301,8 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         is_restorable = not has_shared_objects(variables, arrays)
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
         counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
-        details = encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays)
+        details = (encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays),
+                   INITIAL_OBJECTS.find_indices(variables) if is_restorable else [])
         step = int(counter) if isinstance(counter, numbers.Integral) else -1
         restored = self._exchange_loop_state(
             counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), step, futures, is_restorable,
@@ -310,7 +312,9 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         check_skipped_bound_values()
         data, futures = restored
         encoded, _, *rest = marshal.loads(data[8:])
-        # Reprise 0.4.0 saved no details.
-        encoded_counter, layouts = rest[0] if rest else (struct.unpack_from("<q", data)[0], [])
+        # Reprise 0.4.0 saved no details, and 0.7.0 no indices.
+        encoded_counter, layouts, *indices = rest[0] if rest else (struct.unpack_from("<q", data)[0], [])
         values = decode_value(encoded, futures, create_array_restorer(layouts))
+        if indices:
+            values = INITIAL_OBJECTS.adopt_values(values, iter(indices[0]))
         return decode_value(encoded_counter), *(values if rest else restore_shared_objects(variables, values))

@@ -54,6 +54,8 @@ struct ArgumentBase {
 template <class T>
 struct Argument : ArgumentBase {
   static_assert(PlainValue<T>, "a by-value task parameter must be trivially copyable, and not a pointer");
+  static_assert(!IndirectView<T> && !has_indirect_elements<T>(),
+                "a by-value task parameter must not hold views; pass each span as a parameter of its own");
   std::array<std::uint64_t, round_up_to_words(sizeof(T)) / 8> words{};
 
   REPRISE_INLINE explicit Argument(const T& value) { store_value(words.data(), value); }
@@ -96,7 +98,7 @@ struct ArrayArgument : ArgumentBase {
       const auto size = load_value<std::size_t>(reader.take_bytes(8));
       bytes = {reader.take_bytes(size), size};
     }
-    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+    return View(reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T));
   }
 };
 
@@ -198,12 +200,14 @@ struct SelectArgument<GridView<T, AccessPrivilege>> : std::type_identity<GridArg
 template <class T, Reduction Operator>
 struct SelectArgument<Reduce<T, Operator>>
     : std::type_identity<AccessArgument<Reduce<T, Operator>, T, get_privilege(Operator)>> {};
-template <class T>
-struct SelectArgument<std::span<T>> : std::type_identity<ArrayArgument<std::span<T>, std::remove_const_t<T>>> {
+template <class T, std::size_t Extent>
+struct SelectArgument<std::span<T, Extent>>
+    : std::type_identity<ArrayArgument<std::span<T, Extent>, std::remove_const_t<T>>> {
   static_assert(std::is_const_v<T>, "a span parameter must be a span of const elements");
 };
-template <>
-struct SelectArgument<std::string_view> : std::type_identity<ArrayArgument<std::string_view, char>> {};
+template <class Character>
+struct SelectArgument<std::basic_string_view<Character>>
+    : std::type_identity<ArrayArgument<std::basic_string_view<Character>, Character>> {};
 template <>
 struct SelectArgument<PointIndex> : std::type_identity<PointArgument> {};
 template <std::uint32_t Before, std::uint32_t After>

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,6 +33,24 @@ concept FixedSequence = std::is_array_v<T> || requires {
 
 template <class T>
 concept PlainValue = std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>;
+template <class T>
+concept CellView = requires(const T& view, void (*visit)(std::span<const std::byte>)) {
+  view.for_each_block(visit);
+};
+/// Its bytes are the address of its values.
+template <class T>
+concept IndirectView = CellView<T> ||(std::ranges::contiguous_range<T>&& std::ranges::borrowed_range<T>);
+
+/// Whether `T` is a range of IndirectViews, at any depth.
+template <class T>
+constexpr bool has_indirect_elements() {
+  if constexpr (std::ranges::contiguous_range<const T>) {
+    using Element = std::ranges::range_value_t<T>;
+    return IndirectView<Element> || has_indirect_elements<Element>();
+  }
+  return false;
+}
+
 template <class T>
 inline constexpr bool may_have_padding =
     !std::has_unique_object_representations_v<T> && scalar_type_of<T> == ScalarType::none;
@@ -93,6 +112,10 @@ std::vector<FutureHeader*> get_headers(const std::vector<T>& futures) {
   return headers;
 }
 
+template <class T>
+inline constexpr bool has_assignable_elements =
+    std::is_same_v<decltype(*std::declval<T&>().begin()), typename T::value_type&>;
+
 /// The variables of Runtime::register_loop_state. They are loaded in the order in which they were saved.
 struct LoopState {
   CallSite site;
@@ -108,6 +131,8 @@ struct LoopState {
   bool (*has_legacy_format)(std::string_view bytes) = nullptr;
   bool is_restorable = true;  ///< If not, the iteration gets no mark, and a resume repeats it.
   std::int64_t step = -1;     ///< The first variable if that is an integer, for `reprise status`.
+  /// The bounds of the spans and views. A jump restores their elements, and cannot make them refer to others.
+  std::vector<const void*> view_bounds{};
 
   void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 
@@ -115,10 +140,15 @@ struct LoopState {
   void save(const T& variable) {
     if constexpr (std::is_base_of_v<DynamicFuture, T>) {
       futures.push_back(variable);
+    } else if constexpr (IndirectView<T>) {
+      view_bounds.insert(view_bounds.end(), {variable.data(), variable.data() + variable.size()});
+      if constexpr (has_assignable_elements<T>) {
+        for (const auto& element : variable) save(element);
+      }
     } else if constexpr (ResizableSequence<T>) {
       save(variable.size());
       for (const typename T::value_type& element : variable) save(element);
-    } else if constexpr (PlainValue<T>) {
+    } else if constexpr (PlainValue<T> && !has_indirect_elements<T>()) {
       bytes.resize(bytes.size() + sizeof(T));
       store_value(&bytes[bytes.size() - sizeof(T)], variable);
     } else {
@@ -131,16 +161,26 @@ struct LoopState {
   void load(T& variable) {
     if constexpr (std::is_base_of_v<DynamicFuture, T>) {
       static_cast<DynamicFuture&>(variable) = futures.at(future_offset++);
+    } else if constexpr (IndirectView<T>) {
+      if constexpr (has_assignable_elements<T>) {
+        for (auto& element : variable) load(element);
+      }
     } else if constexpr (ResizableSequence<T>) {
       std::size_t size = 0;
       load(size);
-      variable.clear();
-      for (std::size_t index = 0; index < size; ++index) {
-        typename T::value_type element{};
-        load(element);
-        variable.push_back(std::move(element));
+      // The elements keep their addresses where possible, since the program may have pointers to them.
+      if constexpr (has_assignable_elements<T> && requires { variable.resize(size); }) {
+        variable.resize(size);
+        for (auto& element : variable) load(element);
+      } else {
+        variable.clear();
+        for (std::size_t index = 0; index < size; ++index) {
+          typename T::value_type element{};
+          load(element);
+          variable.push_back(std::move(element));
+        }
       }
-    } else if constexpr (PlainValue<T>) {
+    } else if constexpr (PlainValue<T> && !has_indirect_elements<T>()) {
       if (byte_offset + sizeof(T) > bytes.size()) throw Error("the loop state differs from that of the checkpoint");
       variable = load_value<T>(&bytes[std::exchange(byte_offset, byte_offset + sizeof(T))]);
     } else {

@@ -1,0 +1,35 @@
+# Serving the other nodes while the program is outside the runtime
+
+## Problem
+
+A node moved messages only inside a call of the runtime. Four reproduced deadlocks had that root, and three earlier patches had each closed one form:
+no relays under synchronous launches, and two waits for the transport's queue.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Drain before a command | Fixes only the full window. A drained node still owes credit, stages and relayed frames |
+| Let the window yield | Unbounded memory, and no help for relays |
+| A permanent network thread | A handover for every frame, on nodes that often have one core |
+| The lease of the progress thread at each call | An atomic exchange at each fragment and twice for each future |
+| **A thread that takes over an abandoned loop, with an asymmetric lock** | The program pays a store and a load. The rare taker pays a `membarrier` |
+
+The thread samples a counter every 20 ms. If the program has not entered the runtime since the previous sample, it retires operations, runs transfers and
+polls, until the next call. It sets the future of a requested checkpoint, but starts no checkpoint, stop or migration. It keeps a failure for the
+program's next call, and reports it to the agent after 2 s without one. The three patches are deleted.
+
+Futures were the hard part. The program counts handles inline, so the runtime now tests a flag that changes only under the lock. File calls read
+a published position instead of the scheduler, or a program that polls a file would keep the thread out.
+
+## One worker
+
+With one worker, tasks run on the program's thread, and `chdir`, Fortran units and netCDF4 rely on that. So the thread runs no task.
+
+- Before a command, all nodes finish their tasks, if the program has outputs. Rank 0 does so too, or the others would wait for its command first.
+- A `pclose` or a `join` has no hook. If a file call has waited 5 s for rank 0, while the program is away and a task is ready, the run restarts with synchronous launches.
+- Rejected: running tasks on the thread once the program has been away for long. Rank 0 is often away for long inside a library that is not thread-safe.
+
+## Cost
+
+COST
