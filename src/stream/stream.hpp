@@ -124,7 +124,6 @@ struct Stream {
     future->position = future_position;
     future->type = type;
     future->stream = this;
-    future->has_handle = true;
     live_futures.push_back(*future);
     return *future;
   }

@@ -178,7 +178,8 @@ class PeerRecorder final : public Transport {
 
 constexpr std::uint32_t wide_node_count = 100;
 
-/// Returns the number of peers of node 0, on which `task_count` tasks read and write the tiles of all nodes.
+/// Returns the number of peers of node 0, on which `task_count` tasks read and write the tiles of all nodes. With
+/// synchronous launches, the other programs then stay outside the runtime until node 0 has finished the task.
 std::size_t count_peers_of_wide_tasks(std::size_t task_count, bool are_launches_synchronous = false) {
   std::set<std::uint32_t> peers;
   ClusterConfig config = create_static_config(wide_node_count);
@@ -187,11 +188,15 @@ std::size_t count_peers_of_wide_tasks(std::size_t task_count, bool are_launches_
   config.configure_node = [&peers](NodeContext& context) {
     if (context.options.node_index == 0) context.transport = std::make_shared<PeerRecorder>(context.transport, peers);
   };
-  check_against_sequential(config, [task_count](Node& node) {
+  std::atomic<std::size_t> finished_count = 0;  // The sequential run comes first, and counts too.
+  check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, wide_node_count, 2 * max_relayed_frame_bytes / sizeof(Word));
     for (std::size_t task = 0; task < task_count; ++task) {
       node.runtime.launch_index<update_tile>(wide_node_count, ring.fields[0][ring.tiles], node.create_id());
       node.runtime.launch<update_tile>(ring.fields[0][ring.tiles.get_whole()], node.create_id());
+      if (node.index == 0) ++finished_count;
+      while (are_launches_synchronous && node.index != 0 && finished_count <= task_count + task)
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
     }
     node.observe_checksum();
   });
@@ -206,8 +211,8 @@ TEST(Frames, OfAFrequentTaskOnAllTilesGetConnectionsOfTheirOwn) {
   EXPECT_EQ(count_peers_of_wide_tasks(max_relayed_frames_before_connecting + 4), wide_node_count - 1);
 }
 
-TEST(Frames, OfSynchronousLaunchesDependOnNoRelay) {
-  EXPECT_EQ(count_peers_of_wide_tasks(2, true), wide_node_count - 1);
+TEST(Frames, AreRelayedByNodesWhoseProgramsWaitForNodeZero) {
+  EXPECT_LT(count_peers_of_wide_tasks(2, true), wide_node_count * 2 / 3);
 }
 
 /// Expects a tree rooted at node 0, and returns its depth.
