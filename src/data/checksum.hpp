@@ -11,12 +11,13 @@
 namespace reprise {
 
 /// XXH3 XORs its seed into a short input, so two tiles whose values differ by those bits exchange their hashes, and the
-/// sum stays. That takes only small numbers in a tile of under 4 bytes, or in one of 5 to 16 that
-/// `has_several_integers`. The other tiles keep the hash of Reprise 0.7, and so does the first, which then has no partner.
+/// sum stays. That takes only small numbers in a tile of under 4 bytes, or in one of 8 or 16 that
+/// `has_several_integers`. The other tiles keep the hash of Reprise 0.7, and so does the first, which then has no
+/// partner.
 inline std::uint64_t hash_tile(std::span<const std::byte> bytes, std::size_t tile, bool has_several_integers = false) {
   const std::size_t size = bytes.size();
-  if (tile == 0 || size == 0 || size == 4 || size > (has_several_integers ? 16 : 3))
-    return XXH3_64bits_withSeed(bytes.data(), size, tile);
+  const bool can_collide = (size >= 1 && size <= 3) || (has_several_integers && (size == 8 || size == 16));
+  if (tile == 0 || !can_collide) return XXH3_64bits_withSeed(bytes.data(), size, tile);
   const std::array<std::uint64_t, 2> words{XXH3_64bits(bytes.data(), size), tile};
   return XXH3_64bits(words.data(), sizeof words);
 }

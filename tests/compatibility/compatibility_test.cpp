@@ -14,6 +14,14 @@ using ::testing::Combine;
 using ::testing::HasSubstr;
 using ::testing::Values;
 
+/// ring_program.py has tiles of 3 bytes, whose hashes collided up to 0.7.0.
+std::string update_checksum(std::string output) {
+  const std::string_view released_checksum = "16855537820219581140";
+  if (const std::size_t offset = output.find(released_checksum); offset != std::string::npos)
+    output.replace(offset, released_checksum.size(), "13836468358781411381");
+  return output;
+}
+
 /// The parameters are the version, and the name of the program in create-fixtures.sh.
 class ReleasedRun : public ::testing::TestWithParam<std::tuple<std::string, std::string>> {
  protected:
@@ -51,7 +59,7 @@ class ReleasedRun : public ::testing::TestWithParam<std::tuple<std::string, std:
   const std::string name = std::get<1>(GetParam());
   const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
   const fs::path fixtures = sources / version;
-  const std::string expected_output = read_file(fixtures / ("expected-" + name + ".txt"));
+  const std::string expected_output = update_checksum(read_file(fixtures / ("expected-" + name + ".txt")));
   TemporaryDirectory directory;
 };
 
