@@ -311,13 +311,13 @@ struct Counters {
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;
   std::atomic<std::uint64_t> long_wait_count;  ///< Retries of calls that have waited several seconds for rank 0.
-  std::atomic<bool> has_output_changes;   ///< See Operation::take_output_changes.
-  std::atomic<bool> has_output_request;   ///< See Operation::get_requested_output.
-  std::atomic<bool> has_history_request;  ///< See Operation::take_history_requests.
-  std::atomic<bool> has_staged_modes;     ///< See Operation::take_staged_mode.
-  std::atomic<bool> has_point_paths;      ///< See Operation::get_point_path.
-  std::atomic<bool> has_visible_times;    ///< An open file may have a VisibleTime.
-  std::atomic<bool> has_polled_paths;     ///< Operation::report_release is needed.
+  std::atomic<bool> has_output_changes;        ///< See Operation::take_output_changes.
+  std::atomic<bool> has_output_request;        ///< See Operation::get_requested_output.
+  std::atomic<bool> has_history_request;       ///< See Operation::take_history_requests.
+  std::atomic<bool> has_staged_modes;          ///< See Operation::take_staged_mode.
+  std::atomic<bool> has_point_paths;           ///< See Operation::get_point_path.
+  std::atomic<bool> has_visible_times;         ///< An open file may have a VisibleTime.
+  std::atomic<bool> has_polled_paths;          ///< Operation::report_release is needed.
 };
 
 struct RuntimeHooks {

@@ -39,7 +39,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   bool is_logged = false;    ///< The program has waited for the value, so a fast-forward finds it in the wait log.
   /// Its reduction may omit nodes, whose digests are then not compared. The program must not see the value before that.
   bool is_unverified = false;
-  bool has_handle = true;  ///< Unlike `handle_count`, it changes only under a ServiceLock::Guard.
+  bool has_handle = true;   ///< Unlike `handle_count`, it changes only under a ServiceLock::Guard.
   bool is_counted = false;  ///< A fragment has counted the value against the window of bytes.
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
