@@ -8,4 +8,4 @@ Case: admin-live-backup-without-outputs-resumes. Known as a precondition, and sh
 
 **Cost.** A case that is built again at the same path with `cp -a` needs `touch` on its output directory, or `--accept-changed-program`.
 
-**What remains.** A backup without outputs that is restored at another path equals that new case, which restores-removed-outputs-are-no-backup demands to resume.
+**What remains.** A backup without outputs that is restored at another path (restores-moved-backup-without-outputs-resumes) equals that new case, which restores-removed-outputs-are-no-backup demands to resume.

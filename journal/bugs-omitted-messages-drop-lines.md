@@ -9,4 +9,4 @@ One match would not do, since a line that has only a timing may equal a later on
 
 **Cost.** A search of those hashes for each of the last 1,024 repeats.
 
-**What remains.** Lines that all have a timing cannot be identified. A restart that prints more messages repeats as many lines, and loses none.
+**What remains.** Lines that all have a timing cannot be identified (limits-timed-lines-are-lost). A restart that prints more messages repeats as many lines, and loses none.

@@ -14,4 +14,4 @@ Case: limits-gzip-refuses-renamed-output. A known issue.
 
 **Cost.** Those copies, at the end of a successful run.
 
-**What remains.** The other files keep their link.
+**What remains.** The other files keep their link (limits-gzip-refuses-large-renamed-file).

@@ -10,7 +10,7 @@ Cases: admin-undeclared-task-write-repeats, appends-fortran-task-stops-repeat, a
 | Truncate the file to its size at the checkpoint | Tasks of other nodes from before the checkpoint may have appended later. It also needs a record of every append |
 | Stop at the first append that repeats one | Chosen. Each process and epoch keeps its last position for the path, as the name of a link |
 
-A task that truncates, replaces or removes the file clears the record, and so does an empty or missing file, which is the remedy in the message.
+A task that reads a file and then truncates or replaces it counts as appending (appends-task-counter-repeats). Otherwise a task that truncates, replaces or removes the file clears the record, and so does an empty or missing file, which is the remedy in the message.
 
 The first version missed every Fortran append after the first one of a process (access-fortran-append-repeats-after-checkpoint, found by a model acting as a tester), since only that `open` is deferred.
 Now the first write after any `open` without `O_TRUNC` or `O_APPEND` is reported, and its offset decides.
@@ -20,4 +20,4 @@ the rows before the checkpoint, so that truncation stops the run too. A Fortran 
 
 **Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file.
 
-**What remains.** Changes in place, such as a counter in a file, look like a rewrite. On separate disks, the rows of a lost machine stay there.
+**What remains.** An update through one descriptor, as in a database, looks like a rewrite (appends-task-update-in-place-repeats). On separate disks, the rows of a lost machine stay there.

@@ -45,3 +45,8 @@ ends with the invocation, since the next job of a chain may have other hosts.
 The only stop for a file that no survivor has seen is to refuse every recovery after a lost machine on separate disks, since the survivors cannot know whether a
 task of that machine has looked at all. Replicating each look-up would be exact, but a task that finds different files on different machines is already no
 deterministic function of its inputs. Accepted.
+
+## A wait that times out
+
+Case: inputs-recovery-finds-file-after-timeout, open. A program that has given up on a file and one that is still waiting have made the same calls until the next launch, and the second must find the file in a recovery.
+A printed line is no evidence, since a waiting program may print too.

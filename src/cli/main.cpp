@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
+#include "cli/mpirun_status.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/shared_step.hpp"
@@ -342,6 +343,8 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   reprise::limit_default_stack_size();
+  // Once its agent runs, a node ends without exit handlers.
+  if (argument_count > 1 && std::string_view(arguments[1]) == "node") reprise::cli::report_early_failure_to_mpirun();
   try {
     const int exit_status = reprise::cli::run_command_line(argument_count, arguments);
     if (std::ferror(stdout) != 0 || std::fclose(stdout) != 0)

@@ -29,4 +29,12 @@ void report_failure_to_mpirun() {
   }
 }
 
+void report_early_failure_to_mpirun() {
+  on_exit(
+      [](int status, void*) {
+        if (status != 0) report_failure_to_mpirun();
+      },
+      nullptr);
+}
+
 }  // namespace reprise::cli

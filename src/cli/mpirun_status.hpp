@@ -7,4 +7,7 @@ namespace reprise::cli {
 /// its nodes sends that signal, after a delay in which the others exit.
 void report_failure_to_mpirun();
 
+/// Does the same if this process calls exit() with a status other than 0. No work is lost at the start of a job.
+void report_early_failure_to_mpirun();
+
 }  // namespace reprise::cli

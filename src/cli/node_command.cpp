@@ -148,7 +148,9 @@ void run_node(RunOptions options, const NodeOptions& node_options) {
       [&](const cluster::Outcome& outcome) {
         recorder.record(outcome);
         const int exit_status = recorder.finish();
-        if (outcome.exit_status != 0 && !outcome.run_id.empty() && !outcome.is_unconfirmed) report_failure_to_mpirun();
+        const bool is_refused = outcome.epoch == 0 && !outcome.is_stopped && !outcome.message.empty();
+        const bool has_ended = !outcome.run_id.empty() && !outcome.is_unconfirmed;
+        if (outcome.exit_status != 0 && (is_refused || has_ended)) report_failure_to_mpirun();
         return exit_status;
       },
       discard_earlier_run, [&] { return recorder.get_printer().get_first_unprinted_index(); },

@@ -264,7 +264,7 @@ FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const 
   reply.is_task_file = !is_direct(file);
   if (!reply.is_task_file) return reply;
   if ((flags & O_TRUNC) != 0) {
-    task_appends_.prepare_truncation(file.path);
+    task_appends_.prepare_replacement(file.path, access.caller.position);
   } else if ((flags & O_APPEND) != 0) {
     task_appends_.record_append(file.path, access.caller.position);
   }
@@ -276,7 +276,7 @@ bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint6
   const std::string path = fs::read_symlink(descriptor_path);
   if (!overlay_.has_source(path, FileSource::task)) return false;
   // A write at a given offset is the same in a repeat.
-  if (read_offset(descriptor_path) != read_attributes(path).size) return true;
+  if (std::cmp_not_equal(read_offset(descriptor_path), read_attributes(path).size)) return true;
   previous_position == unknown_writer
       ? task_appends_.record_append(path, access.caller.position)
       : task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
@@ -312,7 +312,7 @@ void FileCalls::add_read_mapping(const std::string& descriptor_path, std::uint64
 void FileCalls::make_mapped_file_writable(std::uint64_t inode, const Access& access) {
   const auto deferred =
       std::ranges::find_if(deferred_files_, [&](const auto& entry) { return entry.first.second == inode; });
-  if (deferred != deferred_files_.end()) replace_deferred_descriptor(deferred->first, 0, std::nullopt, access);
+  if (deferred != deferred_files_.end()) replace_deferred_descriptor(deferred->first, 0, -1, access);
 }
 
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
@@ -403,6 +403,7 @@ FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& a
 
 FileReply FileCalls::open_for_reading(const FileState& file, int flags, const Access& access) {
   const FileState content = record_read(view_, file, access);
+  if (is_task(access) && !access.caller.is_internal) task_appends_.record_read(file.path, access.caller.position);
   Descriptor descriptor = is_task(access) && file.source == FileSource::output
                               ? open_output(content, flags)
                               : open_visible_content(content, flags, is_task(access));
@@ -694,11 +695,10 @@ FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, co
 
 FileReply FileCalls::make_writable(const std::string& descriptor_path, int flags, const Access& access) {
   return replace_deferred_descriptor(read_file_id(descriptor_path), flags,
-                                     is_task(access) ? read_offset(descriptor_path) : std::nullopt, access);
+                                     is_task(access) ? read_offset(descriptor_path) : -1, access);
 }
 
-FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset,
-                                                 const Access& access) {
+FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::int64_t offset, const Access& access) {
   if ((flags & separation_mask) != 0)
     return separate_descriptor(id, flags & ~separation_mask, Separation{flags & separation_mask}, access);
   const auto deferred = deferred_files_.find(id);
@@ -709,12 +709,13 @@ FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::opti
   if ((flags & read_lock_flag) != 0 && is_task(access) && file.source == FileSource::program && !role_.is_sequential)
     return {};
   // Fortran appends by a seek to the end, and rewrites a file from its start.
-  if ((flags & (precaution_flag | read_lock_flag)) != 0) offset.reset();
-  const int intent_flags = offset == file.size ? O_APPEND : offset == 0 ? O_TRUNC : 0;
+  if ((flags & (precaution_flag | read_lock_flag)) != 0) offset = -1;
+  const int append_flag = std::cmp_equal(offset, file.size) ? O_APPEND : 0;
   flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (!is_task(access)) return open_for_writing(file, flags, 0, access);
-  const FileReply reply = prepare_task_write(file, flags | intent_flags, access);
+  const FileReply reply = prepare_task_write(file, flags | append_flag, access);
+  if (reply.is_task_file && offset == 0 && append_flag == 0) task_appends_.prepare_truncation(file.path);
   return {.descriptor = open_path(reply.text, flags), .is_task_file = reply.is_task_file};
 }
 
@@ -978,7 +979,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);
-    if (!is_direct(destination)) task_appends_.forget_appends(destination.path);
+    if (!is_direct(destination)) task_appends_.prepare_replacement(destination.path, access.caller.position);
     if (staged_mode_paths_.contains(Path(source.path).lexically_normal())) add_staged_mode(destination.path);
     return reply_directly(source, destination);
   }

@@ -139,9 +139,8 @@ class FileCalls {
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
   /// The same for a task's `open` with `flags`.
   FileReply prepare_task_write(const FileState& file, int flags, const Access& access);
-  /// Returns the reply for the descriptor `id`, which a task is about to write at `offset`.
-  FileReply replace_deferred_descriptor(FileId id, int flags, std::optional<std::uint64_t> offset,
-                                        const Access& access);
+  /// Returns the reply for the descriptor `id`, which a task is about to write at `offset`, unless that is -1.
+  FileReply replace_deferred_descriptor(FileId id, int flags, std::int64_t offset, const Access& access);
 
   FileView& view_;
   const ViewOptions& options_ = view_.get_options();

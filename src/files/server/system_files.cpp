@@ -299,12 +299,12 @@ bool have_equal_content(const Descriptor& file, const Descriptor& other_file) {
          have_equal_start(get_descriptor_path(file), get_descriptor_path(other_file), size);
 }
 
-std::optional<std::uint64_t> read_offset(const std::string& descriptor_path) {
+std::int64_t read_offset(const std::string& descriptor_path) {
   const fs::path link = descriptor_path;
   std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
   std::string label;
-  std::uint64_t offset = 0;
-  return fields >> label >> offset ? std::optional(offset) : std::nullopt;
+  std::int64_t offset = 0;
+  return fields >> label >> offset ? offset : -1;
 }
 
 pid_t read_parent_pid(pid_t pid) try {

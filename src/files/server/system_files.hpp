@@ -78,8 +78,8 @@ void copy_range(const Descriptor& source, std::uint64_t source_offset, std::uint
                 const Descriptor& destination, std::uint64_t destination_offset);
 bool have_equal_content(const Descriptor& file, const Descriptor& other_file);
 
-/// The file offset of `descriptor_path`, a link in /proc.
-std::optional<std::uint64_t> read_offset(const std::string& descriptor_path);
+/// The file offset of `descriptor_path`, a link in /proc, or -1.
+std::int64_t read_offset(const std::string& descriptor_path);
 
 /// Returns 0 if the process has ended.
 pid_t read_parent_pid(pid_t pid);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "files/server/file_view.hpp"
@@ -20,7 +21,12 @@ class TaskAppends {
   /// A task is about to truncate `path`. Throws Error if such a descriptor precedes this epoch's checkpoint, since the
   /// task then opens the file only because the new process lacks that descriptor.
   void prepare_truncation(const std::string& path);
-  /// A task is about to replace or remove `path`.
+  /// The task at `position` opens `path` for reading.
+  void record_read(const std::string& path, std::uint64_t position);
+  /// It is about to give `path` another content. That counts as an append if it has read the file, and otherwise as a
+  /// truncation.
+  void prepare_replacement(const std::string& path, std::uint64_t position);
+  /// A task is about to remove `path`.
   void forget_appends(const std::string& path);
 
  private:
@@ -34,7 +40,8 @@ class TaskAppends {
   void refuse_repeated_append(const std::string& path);
 
   FileView& view_;
-  std::map<std::string, LastAppend> last_appends_;  ///< Of this process, by path.
+  std::map<std::string, LastAppend> last_appends_;                  ///< Of this process, by path.
+  std::deque<std::pair<std::uint64_t, std::string>> recent_reads_;  ///< Positions and paths.
 };
 
 }  // namespace reprise::files

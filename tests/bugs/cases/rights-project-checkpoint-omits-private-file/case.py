@@ -7,7 +7,7 @@ In the control, the group may read that log, and the checkpoints have it.
 import os
 
 from harness.processes import require
-from harness.scenario import SECOND_USER_ID, Scenario, run_scenario
+from harness.scenario import PYTHON, SECOND_USER_ID, Scenario, run_scenario
 from harness.site import Site
 from harness.verdict import Verdict
 
@@ -18,7 +18,8 @@ GROUP_ID = 61003
 def check_exposure(scenario: Scenario) -> Verdict:
     os.umask(0o022)
     directory = scenario.enter_directory("case")
-    command = [scenario.build_program("paced_model.cpp"), 100, "l"]
+    scenario.copy_source("small_model.py")
+    command = [PYTHON, scenario.copy_source("model.py")]
     site = Site(scenario, 3, is_shared=True)
     os.chown(directory, -1, GROUP_ID)
     directory.chmod(0o2775)
