@@ -11,8 +11,10 @@ nodes hold, since three copies take three times as long on the same links. A fai
 
 The coordinator still releases a node after 25 s if fewer than three holders have left since the last commit, so that a long task does not keep an agent from exiting. That is a proof, and the time only says when it is used.
 
+Both also apply after `Runtime::finish()`. The first fix had left that phase out, so an agent waited for any post-processing.
+
 **Not done.** If most machines are reclaimed, the run stops and names their disks. Draining onto the few that stay would move all tiles there whenever one signal of a stop is late, and could exhaust their memory.
 
 **Cost.** An agent may now stay until its machine is taken.
 
-**Tests.** `Bugs.leads-reclaimed-*`, and the simulator's schedule `reclamation`.
+**Tests.** `Bugs.leads-reclaimed-*`, `Bugs.departures-sigterm-ignored-after-finish`, and the simulator's schedule `reclamation`.

@@ -6,5 +6,6 @@
 
 **Fix.** The last command of the lineage is the saver. A command that starts a run is noted in `job-commands`; if the lineage lacks it later, it is repeated as given.
 Repeating every `--overwrite` with other arguments was rejected: arguments that vary between starts, such as a date, would delete the job's progress.
+A lineage has only the last 64 commands, so a full one proves nothing, and the command continues the run. The first fix had missed that, and deleted the run.
 
-**Test.** `Bugs.commands-requeue-continues-branch-of-other-job`, `Bugs.commands-requeue-resumes-overwritten-member`.
+**Test.** `Bugs.commands-requeue-continues-branch-of-other-job`, `Bugs.commands-requeue-resumes-overwritten-member`, `Bugs.departures-requeue-overwrites-after-64-commands`.

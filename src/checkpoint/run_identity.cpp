@@ -9,7 +9,6 @@
 namespace reprise {
 namespace {
 
-constexpr std::size_t max_command_count = 64;
 constexpr std::size_t max_listed_holder_count = 8;
 /// A state without a node count is taken to come from a run of at least this many nodes.
 constexpr std::uint32_t min_assumed_node_count = 3;

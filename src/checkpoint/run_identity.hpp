@@ -21,6 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCommand, first_epoch, id)
 
 /// Oldest first. Only the latest ones are kept, and none from before version 0.4.1.
 using RunCommands = std::vector<RunCommand>;
+constexpr std::size_t max_command_count = 64;
 
 void append_command(RunCommands& commands, RunCommand command);
 bool has_command(const RunCommands& commands, const std::string& id);

@@ -74,8 +74,8 @@ bool is_job_command_recorded(const RunOptions& options) {
 /// Whether an earlier start has run this command, and a later command of the job has overwritten its run. A command
 /// whose arguments vary from start to start has no record, and continues the job's run.
 bool is_overwritten_command(const JobProgress& progress, const RunOptions& options) {
-  return !options.is_resume && !progress.command_keys.contains(get_command_key(options.command_id)) &&
-         is_job_command_recorded(options);
+  return !options.is_resume && !progress.are_keys_truncated &&
+         !progress.command_keys.contains(get_command_key(options.command_id)) && is_job_command_recorded(options);
 }
 
 bool has_reported_checkpoint(const Path& run_directory) {
@@ -95,6 +95,7 @@ void JobProgress::merge(const JobProgress& other) {
   }
   has_finished |= other.saved_epoch == saved_epoch && other.has_finished;
   command_keys.insert(other.command_keys.begin(), other.command_keys.end());
+  are_keys_truncated |= other.are_keys_truncated;
   has_saved |= other.has_saved;
   has_several_commands |= other.has_several_commands;
   has_other_state |= other.has_other_state;
@@ -134,6 +135,7 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
         progress.saved_epoch = state.lineage->epoch;
         progress.saved_command_id = state.lineage->commands.back().id;
       }
+      progress.are_keys_truncated |= state.lineage->commands.size() == max_command_count;
       for (const RunCommand& command : state.lineage->commands)
         progress.command_keys.insert(get_command_key(command.id));
     } else {

@@ -20,11 +20,13 @@ struct JobProgress {
   bool has_finished = false;           ///< That record's checkpoint is at the end of its program.
   std::string saved_command_id;        ///< Of the command that has saved that record.
   std::set<std::string> command_keys;  ///< Of the commands that have led to the records with a checkpoint of the job.
+  bool are_keys_truncated = false;     ///< A record has `max_command_count` commands, and may lack earlier ones.
 
   void merge(const JobProgress& other);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id,
-                                   saved_epoch, saved_command_id, has_several_commands, has_finished, command_keys)
+                                   saved_epoch, saved_command_id, has_several_commands, has_finished, command_keys,
+                                   are_keys_truncated)
 
 /// A new value of AgentConfig::command_id. With `options.job_id`, it includes a hash of the command.
 std::string generate_command_id(const RunOptions& options);

@@ -30,6 +30,10 @@ std::size_t count_nodes_in_state(const Status& status, const char* state) {
   return std::ranges::count_if(status.at("nodes"), [&](const Status& node) { return node.at("state") == state; });
 }
 
+bool can_run_program(const Status& node) {
+  return node.at("state") == "running" || (node.at("state") == "spare" && !node.contains("error"));
+}
+
 bool has_launcher(const Path& run_directory) {
   return exists(run_directory / "status.json") && is_directory_locked(run_directory) &&
          std::ranges::none_of(list_node_directories(run_directory), [&](NodeId id) {
@@ -104,8 +108,7 @@ void drain_nodes(const std::string& run_directory, const std::vector<NodeId>& in
     if (const NodeId index = std::ranges::max(indices); index >= nodes.size())
       throw std::invalid_argument(fmt::format("the run has no node {}; its last one is {}", index, nodes.size() - 1));
     const auto is_remaining = [&](const Status& node) {
-      return (node.at("state") == "running" || node.at("state") == "spare") &&
-             std::ranges::count(indices, node.at("index").get<NodeId>()) == 0;
+      return can_run_program(node) && std::ranges::count(indices, node.at("index").get<NodeId>()) == 0;
     };
     if (std::ranges::none_of(nodes, is_remaining)) throw std::invalid_argument(no_remaining_node_message);
   };
@@ -128,7 +131,7 @@ void resize_run(const std::string& run_directory, std::uint32_t active_count, co
     const Status& nodes = status.at("nodes");
     // A node that fails after the first check may return.
     const std::size_t member_count = std::ranges::count_if(nodes, [&](const Status& node) {
-      return node.at("state") == "running" || (node.at("state") == "spare" && !node.contains("error")) ||
+      return can_run_program(node) ||
              (!is_first_check && node.at("state") == "failed" && node.at("is_removed") == false);
     });
     is_first_check = false;

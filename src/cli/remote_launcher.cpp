@@ -71,7 +71,7 @@ class RemoteLauncher final : public AgentPool {
     Duration notice_time = get_time() + setup_notice_delay;
     Duration exit_time = Duration::max();
     Duration event_time = get_time();
-    while (!is_aborted_) {
+    while (!is_aborted_ && !failed_host_) {
       const bool is_ending = is_terminating_ || recorder_.get_outcome();
       if (!is_ending) connect_due_nodes();
       if (is_ending && !has_connections()) break;
@@ -95,6 +95,8 @@ class RemoteLauncher final : public AgentPool {
       if (has_events || !is_terminating_) event_time = get_time();
       if (get_time() - event_time >= get_stop_timeout()) break;
     }
+    if (failed_host_) disconnect_all();
+    if (failed_host_ && !is_aborted_) throw OptionalHostFailure{*failed_host_};
     const std::string message = "stopped without a final checkpoint";
     abort_run(cluster::stopped_exit_status, message);
     disconnect_all();
@@ -202,6 +204,12 @@ class RemoteLauncher final : public AgentPool {
   void abort_run(int exit_status, const std::string& message) {
     is_aborted_ = true;
     recorder_.record(cluster::Outcome{0, exit_status, exit_status != 1, message, {}, {}});
+  }
+
+  void abort_start(NodeId id, const std::string& message) {
+    if (!plan_.optional_hosts.contains(plan_.nodes[id].host)) return abort_run(1, message);
+    log(message + "; resuming without this host");
+    failed_host_ = plan_.nodes[id].host;
   }
 
   void connect_due_nodes() {
@@ -324,7 +332,7 @@ class RemoteLauncher final : public AgentPool {
     } else {
       const std::string message = describe(id) + ": " + reply.error;
       nodes_[id].setup_error = reply.error;
-      has_started_ ? log(message) : abort_run(1, message);
+      has_started_ ? log(message) : abort_start(id, message);
     }
     return true;
   }
@@ -335,7 +343,7 @@ class RemoteLauncher final : public AgentPool {
     const bool may_be_isolated = !node.connection->has_answered && get_time() - answer_time_ < max_isolation_time;
     heartbeats_.remove_channel(node.connection->channel.get());
     node.connection.reset();
-    if (is_terminating_ || recorder_.get_outcome()) return;
+    if (is_terminating_ || failed_host_ || recorder_.get_outcome()) return;
     if (resizer_.is_leaving(id)) {
       node.retry_time = get_time() + drained_restart_delay;
       return;
@@ -359,7 +367,7 @@ class RemoteLauncher final : public AgentPool {
       return resizer_.is_leaving(other) ? !is_ready(nodes_[other]) : find_start_failure(other).has_value();
     };
     if (const auto failure = find_start_failure(id); failure && !has_started_) {
-      abort_run(1, *failure);
+      abort_start(id, *failure);
     } else if (!may_be_isolated &&
                std::ranges::all_of(std::views::iota(NodeId{0}, static_cast<NodeId>(nodes_.size())), is_unavailable)) {
       abort_run(1, fmt::format("every node has failed {} times in a row", max_failure_count));
@@ -447,8 +455,9 @@ class RemoteLauncher final : public AgentPool {
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
   const Descriptor signals_ = cluster::block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
-  HeartbeatSender heartbeats_;         ///< Its thread inherits the blocked signals.
-  Duration answer_time_ = get_time();  ///< Of the last line from any agent.
+  HeartbeatSender heartbeats_;              ///< Its thread inherits the blocked signals.
+  Duration answer_time_ = get_time();       ///< Of the last line from any agent.
+  std::optional<std::string> failed_host_;  ///< One of RemotePlan::optional_hosts.
   bool has_started_ = false;
   bool is_terminating_ = false;
   bool is_aborted_ = false;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "cli/remote_protocol.hpp"
 #include "cli/run_recorder.hpp"
@@ -22,10 +23,17 @@ struct RemotePlan {
   std::map<std::string, std::string> failure_domains{};  ///< By the hosts of `nodes`.
   WrapSharedCommand wrap_shared_command{};               ///< Set under Slurm.
   std::vector<std::string> hosts{};                      ///< The entries from which `nodes` were taken.
+  std::set<std::string> optional_hosts{};                ///< Those of `nodes` that the user has not asked for.
+};
+
+/// One of RemotePlan::optional_hosts cannot start. No agent has started, and the recorder has no outcome.
+struct OptionalHostFailure {
+  std::string host;
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and
 /// returns the run's exit status. SIGTERM is forwarded, SIGINT ends the run at once, and SIGHUP is ignored.
+/// Throws OptionalHostFailure.
 int supervise_remote_agents(RemotePlan plan, RunRecorder& recorder);
 
 }  // namespace reprise::cli

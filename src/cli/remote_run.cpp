@@ -72,7 +72,7 @@ void restore_node_indices(std::vector<Address>& nodes, const Path& run_directory
 
 /// Adds the hosts beyond `--nodes` that the checkpoint or the outputs of the earlier run may depend on. If the host
 /// list lacks some of them, the agents must find the checkpoint that the launcher has recorded.
-void add_checkpoint_hosts(RemotePlan& plan) {
+void add_checkpoint_hosts(RemotePlan& plan, const std::set<std::string>& failed_hosts) {
   RunOptions& options = plan.options;
   const bool is_next_start = is_requeued(options.job_id);
   if (!(options.is_resume || is_next_start) || !options.checkpoint_directory.empty()) return;
@@ -87,13 +87,16 @@ void add_checkpoint_hosts(RemotePlan& plan) {
     const bool is_needed =
         omitted_hosts.size() >= copy_count || is_next_start || address.host == membership->hosts.at(0);
     if (is_needed && !options.is_sequential && std::ranges::count(omitted_hosts, address.host) != 0 &&
-        std::ranges::count(plan.nodes, address.host, &Address::host) == 0)
+        std::ranges::count(plan.nodes, address.host, &Address::host) == 0 && !failed_hosts.contains(address.host)) {
       plan.nodes.push_back(address);
+      plan.optional_hosts.insert(address.host);
+    }
   }
   // A job keeps the size that `reprise resize` has given it.
   const std::size_t earlier_active_count =
       std::min<std::size_t>(membership->active_count, plan.nodes.size() - options.spare_count);
-  options.spare_count = plan.nodes.size() - std::max(active_count, is_next_start ? earlier_active_count : 0);
+  options.added_spare_count =
+      plan.nodes.size() - options.spare_count - std::max(active_count, is_next_start ? earlier_active_count : 0);
   options.expected_checkpoint = {membership->epoch, membership->task_count,
                                  list_omitted_hosts(*membership, plan.nodes, options.run_directory)};
 }
@@ -187,8 +190,15 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
       options.is_sequential ? 1 : launch_options.node_count.value_or(hosts.size() - spare_count);
   plan.nodes = assign_hosts(hosts, active_count + spare_count);
   plan.hosts = std::move(hosts);
-  add_checkpoint_hosts(plan);
-  return run_remote_nodes(std::move(plan));
+  for (std::set<std::string> failed_hosts;;) {
+    RemotePlan extended_plan = plan;
+    add_checkpoint_hosts(extended_plan, failed_hosts);
+    try {
+      return run_remote_nodes(std::move(extended_plan));
+    } catch (const OptionalHostFailure& failure) {
+      failed_hosts.insert(failure.host);
+    }
+  }
 }
 
 }  // namespace reprise::cli

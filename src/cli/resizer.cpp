@@ -54,9 +54,10 @@ void Resizer::update_starting_nodes() {
 
 void Resizer::drain(const std::vector<NodeId>& nodes) {
   // The coordinator would ignore it, and with it every later drain.
-  if (std::ranges::all_of(list_staying_nodes(),
-                          [&](NodeId id) { return !is_present(id) || std::ranges::count(nodes, id) != 0; }))
-    throw std::invalid_argument(no_remaining_node_message);
+  const auto is_remaining = [&](NodeId id) {
+    return is_present(id) && !recorder_.get_status().unfit_nodes.contains(id) && std::ranges::count(nodes, id) == 0;
+  };
+  if (std::ranges::none_of(list_staying_nodes(), is_remaining)) throw std::invalid_argument(no_remaining_node_message);
   for (const NodeId id : nodes) {
     if (id < agents_.get_agent_count() && !is_drained(id)) leaving_nodes_.insert(id);
   }

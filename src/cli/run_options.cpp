@@ -69,7 +69,8 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   cluster::AgentConfig& agent = config.agent;
   agent.id = id;
   agent.nodes = nodes;
-  agent.target_active_count = options.is_sequential ? 1 : nodes.size() - options.spare_count;
+  agent.target_active_count =
+      options.is_sequential ? 1 : nodes.size() - options.spare_count - options.added_spare_count;
   agent.directory = get_node_directory(std::filesystem::absolute(options.run_directory), id);
   if (!options.checkpoint_directory.empty()) {
     agent.shared_directory = std::filesystem::absolute(options.checkpoint_directory);

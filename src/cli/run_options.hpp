@@ -13,6 +13,7 @@ namespace reprise::cli {
 struct RunOptions {
   std::vector<std::string> command;
   std::uint32_t spare_count = 0;
+  std::uint32_t added_spare_count = 0;  ///< Beyond `spare_count`: hosts that a resume starts for their copies.
   std::optional<std::uint32_t> worker_count;
   std::optional<std::uint32_t> task_thread_count;
   bool should_wait_for_debugger = false;

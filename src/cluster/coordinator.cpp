@@ -126,9 +126,7 @@ void Coordinator::advance_drains(const SubtreeProgress& progress) {
 
 // The leaving nodes stay in the next epoch as spares, and provide their copies.
 void Coordinator::evacuate_overdue_nodes(const SubtreeProgress& progress) {
-  if (state_.history.departures.empty() || program_.get_node_report().is_finishing ||
-      node_.get_time() - start_time_ < node_.config.failure_timeout)
-    return;
+  if (state_.history.departures.empty() || node_.get_time() - start_time_ < node_.config.failure_timeout) return;
   const Duration timeout =
       may_lose_copies(list_terminating_nodes(progress).size()) ? last_copy_handover_timeout : drain_timeout;
   const bool is_replicating_outputs =
@@ -391,8 +389,14 @@ bool Coordinator::may_lose_copies(std::size_t terminating_count) const {
 // SIGTERM on a minority of the nodes, as at the shutdown of one machine, drains them. Nodes that have just been drained
 // still count unless they return, since the signals of one request to stop may be seconds apart.
 Coordinator::Termination Coordinator::classify_termination(const SubtreeProgress& progress) const {
-  const std::size_t terminating_count = list_terminating_nodes(progress).size();
+  const std::vector<NodeId> terminating_nodes = list_terminating_nodes(progress);
+  const std::size_t terminating_count = terminating_nodes.size();
   if (terminating_count == 0) return Termination::undecided;
+  const auto is_unavailable = [&](const Member& member) {
+    return std::ranges::count(terminating_nodes, member.node) != 0 || !member_.can_run_program(member.node);
+  };
+  if (!state_.history.unfit_nodes.empty() && std::ranges::all_of(member_.list_members(), is_unavailable))
+    return Termination::stop;
   const std::size_t remaining_count = member_.get_active_nodes().size() + state_.spares.size() - terminating_count;
   const std::size_t terminated_count = changer_.count_terminated_nodes();
   if (terminating_count + terminated_count <= remaining_count) return Termination::drain;

@@ -68,6 +68,10 @@ class EpochMember {
   [[nodiscard]] const std::map<NodeId, Child>& get_children() const { return children_; }
   /// The active nodes, and then the spares.
   [[nodiscard]] std::vector<Member> list_members() const;
+  /// False for an unfit spare.
+  [[nodiscard]] bool can_run_program(NodeId node) const {
+    return !state_.history.unfit_nodes.contains(node) || std::ranges::count(state_.spares, node, &Member::node) == 0;
+  }
   [[nodiscard]] std::vector<MemberState> list_states() const {
     return list_member_states(node_.config, start_.active_nodes, state_);
   }

@@ -46,7 +46,8 @@ void MembershipChanger::handle_request(const MembershipRequest& request) {
   }
   std::set<NodeId> remaining_nodes = list_staying_nodes();
   for (const NodeId node : request.drained_nodes) remaining_nodes.erase(node);
-  if (!remaining_nodes.empty()) add_departures(request.drained_nodes, true);
+  if (std::ranges::any_of(remaining_nodes, std::bind_front(&EpochMember::can_run_program, &member_)))
+    add_departures(request.drained_nodes, true);
 }
 
 void MembershipChanger::add_terminating_nodes(const std::vector<NodeId>& nodes) { add_departures(nodes, false); }
@@ -215,8 +216,7 @@ void MembershipChanger::advance(bool may_change_voters) {
   if (state_.is_stopping) return;
   remove_obsolete_departures();
   track_copies();
-  const bool are_voters_settled = advance_voters(may_change_voters);
-  if (may_change_voters) release_leaving_nodes(are_voters_settled);
+  release_leaving_nodes(advance_voters(may_change_voters));
 }
 
 bool MembershipChanger::advance_voters(bool may_change_voters) {

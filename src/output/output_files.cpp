@@ -159,6 +159,12 @@ std::uint64_t count_members(Disk& disk, const Path& directory) {
   return count;
 }
 
+std::uint64_t read_modification_time(const Path& path) {
+  std::error_code error;
+  const auto time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path, error));
+  return error ? 0 : std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
 void mark_explicit_mode(Disk& disk, const Path& staging_path) {
   const Path marker = get_mode_marker(staging_path);
   disk.create_directory(marker.parent_path());

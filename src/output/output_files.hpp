@@ -22,6 +22,8 @@ void sync_members(Disk& disk, const Path& directory, std::span<const std::string
 /// Makes all files durable within `directory`. Their write-back should have been started.
 void sync_all_members(Disk& disk, const Path& directory);
 std::uint64_t count_members(Disk& disk, const Path& directory);
+/// Returns the nanoseconds since 1970, or 0 after a failure.
+std::uint64_t read_modification_time(const Path& path);
 
 /// Makes rename_output() keep the mode of `staging_path`.
 void mark_explicit_mode(Disk& disk, const Path& staging_path);

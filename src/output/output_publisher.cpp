@@ -194,9 +194,19 @@ void OutputPublisher::resume_released_version(const VersionPointer& version, con
   catalog_.set_delivery(*version, has_mark ? record.delivery : DeliveryMark{}, record.file_system_id);
   if (!is_present) {
     files::report_missing_output(version->target, record.size, record.mode);
-  } else if (!has_mark) {
+  } else if (!has_mark &&
+             (record.position < context_.options.held_output_position || is_own_file(record, version->target))) {
     add_unsynced_version(version, true);
   }
+}
+
+bool OutputPublisher::is_own_file(const OutputRecord& record, const Path& path) try {
+  if (log_.has_mark(record.delivery)) return true;
+  return !record.is_directory() && record.modification_time != 0 &&
+         record.modification_time == read_modification_time(path) &&
+         context_.disk.open_file(path, OpenMode::read)->get_size() == record.size;
+} catch (const std::system_error&) {
+  return false;
 }
 
 // A store with later records differs from its base, so the last record of the base decides.

@@ -47,6 +47,8 @@ class OutputPublisher {
   void apply_program_changes(bool is_first_call = false);
   /// This machine has `version` at its path, and the next sync_outputs() notes that.
   void add_unsynced_version(const OutputCatalog::VersionPointer& version, bool should_keep_copies);
+  /// Whether `path` has the released version `record`: it has this disk's delivery mark, or the file's size and time.
+  bool is_own_file(const storage::OutputRecord& record, const Path& path);
   /// Must be called before the destructor.
   void cancel();
 

@@ -6,6 +6,7 @@
 
 #include "checkpoint/temporary_files.hpp"
 #include "output/output_copies.hpp"
+#include "output/output_files.hpp"
 
 namespace reprise::output {
 namespace {
@@ -18,18 +19,6 @@ constexpr std::uint64_t max_replicated_batch_bytes = 4 * max_pack_bytes;
 constexpr std::size_t max_replicated_batch_size = 1024;
 /// The checkpoints need the disks more than the outputs of an earlier invocation do.
 constexpr std::uint64_t min_free_replication_bytes = 4 * reserved_disk_bytes;
-
-std::uint64_t read_modification_time(const Path& path) {
-  std::error_code error;
-  const auto time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path, error));
-  return error ? 0 : std::chrono::nanoseconds(time.time_since_epoch()).count();
-}
-
-bool has_size(Disk& disk, const Path& path, std::uint64_t size) try {
-  return disk.open_file(path, OpenMode::read)->get_size() == size;
-} catch (const std::system_error&) {
-  return false;
-}
 
 void resolve_packs(OutputRecord& record, const PackTable& packs) {
   for (Pack& pack : record.packs) pack = get_pack(packs, pack.id);
@@ -89,11 +78,8 @@ bool OutputReplicator::is_absent(const OutputCatalog::Version& version, bool is_
   const OutputCatalog::Sources sources = catalog_.find_sources(version);
   if (!sources.has_own_path && sources.link_paths.empty()) return false;  // It has been replaced since the checkpoint.
   const Path& path = sources.has_own_path ? version.target : sources.link_paths.begin()->second;
-  if (context_.disk.exists(path)) {
-    if (is_held) return false;
-    const OutputRecord record = catalog_.get_record(version);
-    if (record.is_directory() || has_size(context_.disk, path, record.size)) return false;
-  }
+  if (context_.disk.exists(path) && (is_held || publisher_.is_own_file(catalog_.get_record(version), path)))
+    return false;
   publisher_.apply_program_changes();
   return catalog_.find_sources(version) == sources;
 }

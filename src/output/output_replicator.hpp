@@ -25,7 +25,7 @@ class OutputReplicator {
 
   /// Updates the two lists of pending outputs. Returns whether this node is leaving the run.
   bool find_pending_outputs(storage::ReplicatedStore& store, std::uint64_t position);
-  /// Whether this machine lacks `version`. Unless `is_held`, a file of another size is an older version or another
+  /// Whether this machine lacks `version`. Unless `is_held`, the file at its path may be an older version or another
   /// run's.
   bool is_absent(const OutputCatalog::Version& version, bool is_held);
   /// Returns the record of `version` with the content that this machine has, or nothing if it has none.
