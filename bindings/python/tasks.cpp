@@ -102,7 +102,7 @@ const Task& get_task(py::handle function) {
   return stored_task;
 }
 
-/// The rows of `context.strip` within the padded tiles, counted from the first row that the views own.
+/// The rows of `context.strip` that the task may assign, counted from the first row that the views own.
 py::object create_row_range(const TaskContext& context) {
   Strip rows{0, 0};
   std::int64_t origin = 0;
@@ -110,8 +110,9 @@ py::object create_row_range(const TaskContext& context) {
     if (type.shape == nullptr) continue;
     const std::size_t axis = type.shape->axis_count - 1;
     origin = type.shape->begin[axis];
-    rows = {std::min(rows.begin, type.shape->padded_begin[axis] - origin),
-            std::max(rows.end, type.shape->padded_end[axis] - origin)};
+    const bool has_ghost_rows = type.privilege != Privilege::read && type.shape->has_ghost_cells;
+    rows = {std::min(rows.begin, has_ghost_rows ? type.shape->padded_begin[axis] - origin : 0),
+            std::max(rows.end, (has_ghost_rows ? type.shape->padded_end : type.shape->end)[axis] - origin)};
   }
   return py::handle(reinterpret_cast<PyObject*>(&PyRange_Type))(rows.clamp_row(context.strip.begin - origin),
                                                                 rows.clamp_row(context.strip.end - origin));

@@ -21,6 +21,7 @@ struct SavedField {
   std::vector<std::size_t> tile_sizes{};  ///< In bytes. Empty tiles at the end are left out.
   std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid, whose elements are numbered tile by tile.
   GridVariant grid_variant{};
+  bool keeps_ghost_cells = false;  ///< The grid has the local stencil, so each tile includes its ghost cells.
 };
 
 struct SavedFuture {

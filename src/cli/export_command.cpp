@@ -78,9 +78,13 @@ void export_checkpoint(const std::string& run_directory, const std::string& name
   zarr::write_store(path, store, [&](std::size_t index, ElementRange elements) {
     const SavedField& field = fields[index];
     if (!field.axes.empty())
-      return read_grid_cells(checkpoint, field,
-                             layouts.try_emplace(index, field.axes, Stencil::star, field.grid_variant).first->second,
-                             elements);
+      return read_grid_cells(
+          checkpoint, field,
+          layouts
+              .try_emplace(index, field.axes, field.keeps_ghost_cells ? Stencil::local : Stencil::star,
+                           field.grid_variant)
+              .first->second,
+          elements);
     return checkpoint.read_bytes(field, elements.begin * field.type.size, elements.end * field.type.size);
   });
 

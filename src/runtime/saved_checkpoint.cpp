@@ -36,8 +36,13 @@ struct SavedCheckpoint::Contents {
     std::map<std::uint32_t, std::size_t> field_indices;
     for (const SavedFieldEntry& entry : metadata.fields) {
       field_indices[entry.slot] = fields.size();
-      fields.push_back(
-          {entry.name, entry.slot, entry.type, {}, entry.axes, metadata.get_grid_variant(entry.variant_index)});
+      fields.push_back({entry.name,
+                        entry.slot,
+                        entry.type,
+                        {},
+                        entry.axes,
+                        metadata.get_grid_variant(entry.variant_index),
+                        entry.keeps_ghost_cells});
       blocks_by_slot[entry.slot];
     }
     for (const auto& [key, content] : tiles) {

@@ -26,10 +26,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridVariant, staggered_axis_mask, omitted_til
 static void to_json(nlohmann::json& document, const SavedFieldEntry& field) {
   document = {{"slot", field.slot}, {"name", field.name}, {"type", field.type}, {"axes", field.axes}};
   if (field.variant_index != 0) document["variant_index"] = field.variant_index;
+  if (field.keeps_ghost_cells) document["keeps_ghost_cells"] = true;
 }
 static void from_json(const nlohmann::json& document, SavedFieldEntry& field) {
-  field = {document.at("slot"), document.at("name"), document.at("type").get<ElementType>(), document.at("axes"),
-           document.value("variant_index", std::size_t{0})};
+  field = {document.at("slot"),
+           document.at("name"),
+           document.at("type").get<ElementType>(),
+           document.at("axes"),
+           document.value("variant_index", std::size_t{0}),
+           document.value("keeps_ghost_cells", false)};
 }
 
 namespace {

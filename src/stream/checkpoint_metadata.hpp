@@ -62,8 +62,9 @@ struct SavedFieldEntry {
   std::uint32_t slot = 0;
   std::string name;
   ElementType type;
-  std::vector<GridAxis> axes{};   ///< Empty unless its partition is a grid.
-  std::size_t variant_index = 0;  ///< See CheckpointMetadata::get_grid_variant.
+  std::vector<GridAxis> axes{};    ///< Empty unless its partition is a grid.
+  std::size_t variant_index = 0;   ///< See CheckpointMetadata::get_grid_variant.
+  bool keeps_ghost_cells = false;  ///< See SavedField.
 };
 
 /// Where the relative paths of the output files start. Both are empty if that is the agent's working directory.

@@ -1,5 +1,6 @@
 #include "stream/resumer.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <fmt/ranges.h>
@@ -49,6 +50,21 @@ void report_non_finite_cells(std::uint64_t task_count, std::string_view entries)
                "run --check-finite from an earlier checkpoint (--resume-from) or from the start to find the task\n",
                cell, task_count);
   }
+}
+
+/// For a task of the program whose derived name need not be unique, returns the offset of its code in its file.
+std::optional<std::ptrdiff_t> find_code_offset(const TaskType& task) {
+  const bool is_ambiguous =
+      task.name.find("lambda") != std::string::npos || task.name.find("anonymous") != std::string::npos;
+  if (!is_ambiguous || task.is_internal || task.user_data != nullptr) return std::nullopt;
+  const auto* code = reinterpret_cast<const char*>(task.invoke);
+  Dl_info task_file{};
+  Dl_info runtime_file{};
+  // An upgrade moves the code of Reprise, and is no change of the program.
+  if (dladdr(code, &task_file) == 0 || dladdr(reinterpret_cast<const void*>(&find_code_offset), &runtime_file) == 0 ||
+      task_file.dli_fbase == runtime_file.dli_fbase)
+    return std::nullopt;
+  return code - static_cast<const char*>(task_file.dli_fbase);
 }
 
 [[noreturn]] void refuse_legacy_jump(std::string_view obstacle) {
@@ -126,7 +142,8 @@ CheckpointMetadata Resumer::create_metadata() const {
   for (const Handle handle : stream_.registry.list_live_fields()) {
     const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
     metadata.fields.push_back({field.slot, field.name, field.type});
-    if (field.ghost_layout && !field.ghost_layout->keeps_ghost_cells()) {
+    if (field.ghost_layout) {
+      metadata.fields.back().keeps_ghost_cells = field.ghost_layout->keeps_ghost_cells();
       std::ranges::copy(field.ghost_layout->get_axes(), std::back_inserter(metadata.fields.back().axes));
       metadata.fields.back().variant_index = metadata.add_grid_variant(field.ghost_layout->get_variant());
     }
@@ -146,10 +163,22 @@ CheckpointMetadata Resumer::create_metadata() const {
 void Resumer::record_launch(LaunchView launch, CallSite site, std::uint64_t offset) {
   if (launch.has_output() && loop_ && !std::exchange(loop_->has_output, true)) check_legacy_jump();
   if (!stream_.context.checkpoints || (!target_ && stream_.context.options.node_index != 0)) return;
+  if (recorded_tasks_.insert(&launch.get_task()).second) record_task_code(launch.get_task(), offset);
   if (const auto evidence =
           launch_sampler_.add_launch(launch, site, stream_.position + offset, stream_.state.argument_digest);
       evidence && target_)
     refuse_changed_program(*evidence, offset);
+}
+
+void Resumer::record_task_code(const TaskType& task, std::uint64_t offset) {
+  const auto code_offset = stream_.context.identity ? find_code_offset(task) : std::nullopt;
+  if (!code_offset) return;
+  try {
+    stream_.context.identity->add_bound_values(std::string(task.name), std::to_string(*code_offset),
+                                               stream_.position + offset);
+  } catch (const Error&) {
+    refuse_changed_program(fmt::format("it launches another task with the name {}", task.name), offset);
+  }
 }
 
 void Resumer::record_request(std::uint64_t previous_digest) {

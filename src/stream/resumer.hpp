@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -88,6 +90,8 @@ class Resumer {
   [[nodiscard]] ResumeReader* get_reader() const;
   [[nodiscard]] StreamState get_stream_state() const;
   [[noreturn]] void refuse_changed_program(std::string_view evidence, std::uint64_t offset = 0) const;
+  /// The digests have only a task's name, which two lambdas or two functions in unnamed namespaces can share.
+  void record_task_code(const TaskType& task, std::uint64_t offset);
   void load_target(const ResumePoint& point);
   /// Whether a program that makes other calls than the one that saved the checkpoint can continue from it here.
   [[nodiscard]] bool can_continue_here() const;
@@ -109,6 +113,7 @@ class Resumer {
   void jump_to(const LoopMark& mark, detail::LoopState& state);
 
   Stream& stream_;
+  absl::flat_hash_set<const TaskType*> recorded_tasks_;
   MemoryLookup get_memory_;
   std::optional<CheckpointMetadata> target_;
   CheckpointKind target_kind_ = CheckpointKind::automatic;

@@ -25,7 +25,7 @@ from ._loop_arrays import (INITIAL_OBJECTS, create_array_restorer, describe_arra
 from ._modules import declare_modules
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._signature import check_skipped_bound_values
-from ._values import SCALAR_DTYPES, decode_dtype, decode_value, describe_element, encode_dtype, encode_value
+from ._values import SCALAR_DTYPES, decode_dtype, decode_value, describe_element, encode_exact_dtype, encode_value
 
 Attributes = Mapping[str, str | int | float]
 
@@ -299,7 +299,7 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         arrays: list[NDArray[Any]] = []
         encoded = encode_value(variables, futures, arrays)
         is_restorable = not has_shared_objects(variables, arrays)
-        types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
+        types = [(encode_exact_dtype(future.dtype), future._is_list) for future in futures]
         counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
         details = (encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays),
                    INITIAL_OBJECTS.find_indices(variables) if is_restorable else [])

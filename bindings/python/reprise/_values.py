@@ -34,8 +34,31 @@ def encode_dtype(dtype: np.dtype[Any]) -> tuple[Any, tuple[int, ...]]:
     return dtype_to_descr(dtype.base), dtype.shape  # type: ignore[no-untyped-call]
 
 
-def decode_dtype(encoded: tuple[Any, tuple[int, ...]]) -> np.dtype[Any]:
-    return np.dtype((descr_to_dtype(encoded[0]), encoded[1]))  # type: ignore[no-untyped-call]
+def has_aligned_struct(dtype: np.dtype[Any]) -> bool:
+    members: Any = dtype.base.fields or {}
+    return dtype.base.isalignedstruct or any(has_aligned_struct(member[0]) for member in members.values())
+
+
+def encode_exact_dtype(dtype: np.dtype[Any]) -> Any:
+    """Also keeps `align=True`, which is part of the identity of a field's or a future's type."""
+    if not has_aligned_struct(dtype):
+        return encode_dtype(dtype)
+    if dtype.names is None or dtype.fields is None:
+        return encode_exact_dtype(dtype.base), dtype.shape, None
+    members = [(name, encode_exact_dtype(dtype.fields[name][0]), dtype.fields[name][1]) for name in dtype.names]
+    return members, dtype.itemsize, dtype.isalignedstruct
+
+
+def decode_dtype(encoded: Any) -> np.dtype[Any]:
+    match encoded:
+        case base, shape, None:
+            return np.dtype((decode_dtype(base), shape))
+        case members, size, is_aligned:
+            names, formats, offsets = zip(*members)
+            layout: Any = {"names": names, "formats": list(map(decode_dtype, formats)), "offsets": offsets}
+            return np.dtype(layout | {"itemsize": size}, align=is_aligned)
+    base = descr_to_dtype(encoded[0])  # type: ignore[no-untyped-call]
+    return np.dtype((base, encoded[1]) if encoded[1] else base)
 
 
 def list_scalars(dtype: np.dtype[Any], offset: int = 0) -> list[tuple[int, np.dtype[Any], int]]:
@@ -104,7 +127,7 @@ def encode_value(value: Any, futures: list[Future] | None = None, arrays: list[A
             arrays.append(value)
         return name, encode_dtype(value.dtype), value.shape, clear_padding(value).tobytes()
     if futures is not None and value_type is Field:
-        return "field", value._handle, encode_dtype(value.dtype)
+        return "field", value._handle, encode_exact_dtype(value.dtype)
     if futures is not None and value_type is Future:
         futures.append(value)
         return "future", len(futures) - 1
@@ -124,7 +147,7 @@ def decode_value(encoded: Any, futures: list[Future] | None = None,
         case "path", text:
             return Path(text)
         case "array" | "scalar" as name, dtype, shape, data:
-            array = np.frombuffer(data, decode_dtype(dtype)).reshape(shape).copy()
+            array: NDArray[Any] = np.ndarray(shape, decode_dtype(dtype), data).copy()
             return restore_array(array) if name == "array" else array[()]
         case "field", handle, dtype:
             return Field(*handle, decode_dtype(dtype))
