@@ -22,6 +22,9 @@ another node, and so possibly after days.
 | Only the second rule | A `resize` onto 50 bad hosts would cost 50 restarts |
 | Only the first rule | It needs followers |
 
+A tester of this fix found that unfit spares still counted as machines that can go on: in the status's survivable losses, and in drains
+and SIGTERM (`Bugs.departures-*-unfit-spare*`).
+
 **Limit.** An input that the program first reads after the checkpoint is not tried beforehand. Its absence still ends the run, with the file's name.
 
 **Cost.** An error that strikes all nodes in the recovery that gives a spare its rank may take one more epoch to end the run.

@@ -10,7 +10,7 @@
 | `resize` started one node too few after a host was lost | It counted the launcher's slots | A removed, failing or unfit node is drained and replaced |
 | `resize` beyond `ulimit -n` killed the run | The error passed through the launcher's loop | The count is compared with the limit first, and any later error refuses the request |
 | After a drain, the launcher never gave up on its lost hosts | A drained node never counts as failed | It counts as unavailable |
-| A host under a second name counted as a further machine, so the status claimed too much | Hosts were compared as text | The launcher gives a machine the first name that resolved to its address, also in the initial list |
+| A host under a second name counted as a further machine, so the status claimed too much | Hosts were compared as text | The launcher gives a machine the first name that it has resolved to that address, also in the initial list. My first version used each machine's own resolution, and merged all machines that resolve their names to the address of a container bridge (`Bugs.departures-equal-own-addresses-merge-hosts`) |
 
 Numbered requests in the committed state were the other option. They would survive the launcher, which ends the run anyway, and would need a
 rule for when to forget a result. The repetition that the commands already had makes both unnecessary.

@@ -106,8 +106,7 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                                  request.is_resume || request.is_overwrite || !request.job_id.empty()),
           needs_progress ? read_job_progress(request.job_id, request.run_directory, {}) : JobProgress{},
           request.needs_logged_lines ? read_logged_line_hashes(request.run_directory, request.index)
-                                     : std::deque<std::uint64_t>(),
-          get_numeric_host(host)};
+                                     : std::deque<std::uint64_t>()};
 }
 
 /// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.

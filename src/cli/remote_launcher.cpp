@@ -165,9 +165,8 @@ class RemoteLauncher final : public AgentPool {
   void record_address(NodeId id) {
     const SetupReply& reply = *nodes_[id].connection->reply;
     plan_.nodes[id].port = reply.port;
-    // A machine may know its own name only by a loopback address.
-    const std::string numeric_host =
-        is_loopback_host(reply.numeric_host) ? get_numeric_host(reply.host) : reply.numeric_host;
+    // A machine may resolve its own name to an address that all machines have, so only the launcher's view counts.
+    const std::string numeric_host = get_numeric_host(reply.host);
     const std::string& key = is_loopback_host(numeric_host) ? reply.host : numeric_host;
     addresses_.push_back({host_names_.emplace(key, reply.host).first->second, reply.port});
   }
@@ -290,6 +289,7 @@ class RemoteLauncher final : public AgentPool {
       recorder_.get_printer().adopt_logged_lines(nodes_[id].connection->reply->logged_line_hashes);
       break;
     }
+    prefetch_hosts(plan_.nodes);
     for (NodeId id = 0; id < nodes_.size(); ++id) record_address(id);
     for (NodeId id = 0; id < nodes_.size(); ++id) configure(id);
   }

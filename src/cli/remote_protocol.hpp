@@ -58,10 +58,9 @@ struct SetupReply {
   std::vector<std::string> extra_directories;  ///< See AgentConfig.
   JobProgress job_progress{};
   std::deque<std::uint64_t> logged_line_hashes{};
-  std::string numeric_host{};  ///< The first address of `host`, according to that machine.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories, job_progress,
-                                   logged_line_hashes, numeric_host)
+                                   logged_line_hashes)
 
 /// The body of `reprise remote-agent`.
 [[noreturn]] void run_remote_agent();

@@ -114,4 +114,15 @@ SurvivableLosses find_survivable_losses(const AgentConfig& config, const VoterSe
   return losses;
 }
 
+void limit_to_fit_nodes(std::span<const StoragePeer> fit_nodes, SurvivableLosses& losses) {
+  std::set<std::size_t> machines;
+  for (const StoragePeer& node : fit_nodes) machines.insert(node.machine_index);
+  const std::size_t max_count = std::max<std::size_t>(machines.size(), 1) - 1;
+  losses.machine_count = std::min(losses.machine_count, max_count);
+  losses.adjacent_machine_count = std::min(losses.adjacent_machine_count, max_count);
+  std::erase_if(losses.failure_domains, [&](const std::string& domain) {
+    return std::ranges::all_of(fit_nodes, [&](const StoragePeer& node) { return node.domain == domain; });
+  });
+}
+
 }  // namespace reprise::cluster

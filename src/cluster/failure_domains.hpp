@@ -25,5 +25,7 @@ void order_by_domain_load(const FailureDomains& domains, const std::vector<Membe
 /// The losses that leave a quorum of `live_nodes`, and a copy of each file that has been placed on them.
 SurvivableLosses find_survivable_losses(const AgentConfig& config, const VoterSet& voters,
                                         std::span<const StoragePeer> live_nodes);
+/// Removes the losses that would take all of `fit_nodes`, the live ones on which the program can run.
+void limit_to_fit_nodes(std::span<const StoragePeer> fit_nodes, SurvivableLosses& losses);
 
 }  // namespace reprise::cluster
