@@ -538,7 +538,8 @@ RunStatus EpochMember::create_status() const {
        !node_.config.shared_directory.empty()))
     status.survivable_losses = find_survivable_losses(node_.config, quorum_.voter_sets.back(), live_nodes);
   const auto is_unfit = [this](const StoragePeer& peer) { return state_.history.unfit_nodes.contains(peer.id); };
-  if (status.survivable_losses && std::erase_if(live_nodes, is_unfit) != 0) limit_to_fit_nodes(live_nodes, *status.survivable_losses);
+  if (status.survivable_losses && std::erase_if(live_nodes, is_unfit) != 0)
+    limit_to_fit_nodes(live_nodes, *status.survivable_losses);
   if (status.survivable_losses && has_unreplicated_outputs_) status.survivable_losses.emplace();
   if (status.survivable_losses && has_diverted_copies_) {
     const std::size_t machine_count = status.survivable_losses->machine_count;
