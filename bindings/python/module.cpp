@@ -262,13 +262,11 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
       return PythonField{runtime.create_dynamic_mean(name, tiles, type.element.size / sizeof(double), site), &type};
     });
   });
-  type.def(
-      "add_to_mean",
-      wrap_call<const PythonField&, const PythonField&, const Partition&, double>(
-          [](Runtime& runtime, CallSite site, const PythonField& mean, const PythonField& field, const Partition& tiles,
-             double duration) { runtime.add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site); }),
-      "mean"_a, "field"_a, "tiles"_a, "duration"_a,
-      "Adds the values that field has had for duration to mean. Both were created with tiles.");
+  type.def("_add_to_mean", wrap_call<const PythonField&, const PythonField&, const Partition&, double>(
+                               [](Runtime& runtime, CallSite site, const PythonField& mean, const PythonField& field,
+                                  const Partition& tiles, double duration) {
+                                 runtime.add_to_dynamic_mean(mean.handle, field.handle, tiles, duration, site);
+                               }));
   type.def("_load_forcing",
            wrap_call<const std::string&, Fields, const Partition&, double, const std::string&, const std::string&,
                      double, const std::optional<PythonField>&>(

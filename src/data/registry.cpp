@@ -74,6 +74,7 @@ Handle Registry::create_field(std::string_view name, ElementType type, std::vect
   const auto [key, is_new] = fields_.intern(std::move(entry));
   max_element_size_ = std::max<std::size_t>(max_element_size_, type.size);
   fields_[key].name = name;
+  fields_[key].mean.reset();
   fields_[key].type.stored_scalar = type.stored_scalar;
   fields_[key].creation_index = created_field_count_++;
   // Only a new key adds storage, so only then is the storage of destroyed fields given up.

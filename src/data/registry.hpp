@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
+#include <optional>
 #include <queue>
 #include <string>
 #include <vector>
@@ -19,6 +20,14 @@ namespace reprise {
 inline constexpr std::size_t max_tile_count = std::size_t{1} << 24;
 inline constexpr std::size_t max_element_count = std::size_t{1} << 40;
 
+/// What makes a field of sums a mean. See runtime/time_means.hpp.
+struct MeanState {
+  Handle duration;
+  std::optional<Handle> extremes{};  ///< A run of Reprise 0.7.0 has none.
+  bool has_samples = false;          ///< Since its last record.
+  std::string last_history{};        ///< The path of its last record with samples.
+};
+
 struct FieldEntry {
   std::uint32_t slot = 0;
   ElementType type;
@@ -28,6 +37,7 @@ struct FieldEntry {
   // Not part of the identity: a field that is created again may differ in these.
   std::string name{};
   std::uint64_t creation_index = 0;
+  std::optional<MeanState> mean{};
 
   /// As `offsets`, with the ghost cells counted too.
   [[nodiscard]] const std::vector<std::size_t>& get_storage_offsets() const {
@@ -144,6 +154,8 @@ class Registry {
     return fields_.get_retired_weight() + subsets_.get_retired_weight() != 0;
   }
   [[nodiscard]] const FieldEntry& get_field(std::uint32_t key) const { return fields_[key]; }
+  /// `field` must be live.
+  std::optional<MeanState>& get_mean(Handle field) { return fields_[find_field_key(field)].mean; }
   [[nodiscard]] const SubsetEntry& get_subset(std::uint32_t key) const { return subsets_[key]; }
   /// The key of the subset that `point` receives through `key`, which names a subset or a list.
   [[nodiscard]] std::uint32_t resolve_point(std::uint32_t key, std::size_t point) const {

@@ -142,6 +142,22 @@ double TimeUnits::convert_time(double time, const TimeUnits& other) const {
   return (seconds + offset) / unit_seconds_;
 }
 
+std::string TimeUnits::respell_units(std::string_view units) const {
+  static const auto& portable_pattern = *new std::regex(
+      R"(((milli|micro)?second|minute|hour|day)s? since \d{4}-\d\d?-\d\d?([T ]\d\d:\d\d(:\d\d(\.\d+)?)?(Z| UTC)?)?)");
+  constexpr std::array unit_names{std::pair(86400.0, "days"),      std::pair(3600.0, "hours"),
+                                  std::pair(60.0, "minutes"),      std::pair(1.0, "seconds"),
+                                  std::pair(1e-3, "milliseconds"), std::pair(1e-6, "microseconds")};
+  const auto* const unit = std::ranges::find(unit_names, unit_seconds_, [](const auto& entry) { return entry.first; });
+  if (unit == unit_names.end() || std::regex_match(units.begin(), units.end(), portable_pattern))
+    return std::string(units);
+  TimeUnits whole_units = *this;
+  whole_units.reference_seconds_ = std::floor(reference_seconds_);
+  const double fraction = reference_seconds_ - whole_units.reference_seconds_;
+  return fmt::format("{} since {}{}", unit->second, whole_units.format_date(0),
+                     fraction != 0 ? fmt::format("{:.6f}", fraction).substr(1) : "");
+}
+
 std::string TimeUnits::format_date(double time) const {
   const double seconds = std::round(time * unit_seconds_ + reference_seconds_);
   if (!(std::fabs(seconds) < max_date_seconds)) return "no date";

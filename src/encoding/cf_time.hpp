@@ -23,6 +23,8 @@ class TimeUnits {
   [[nodiscard]] double convert_time(double time, const TimeUnits& other) const;
   /// Returns the date of `time`, as "2024-03-01T06:00:00".
   [[nodiscard]] std::string format_date(double time) const;
+  /// Returns `units` if xarray and cftime read that spelling as this class does, and otherwise one that they do.
+  [[nodiscard]] std::string respell_units(std::string_view units) const;
 
  private:
   Calendar calendar_;

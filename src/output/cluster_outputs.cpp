@@ -26,6 +26,11 @@ using namespace storage;
 /// Issuing blocks while a node has this many bytes of confirmed files that are not durable.
 constexpr std::uint64_t max_unsaved_bytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t min_output_bytes = std::uint64_t{16} << 10;  ///< What a smaller file counts as.
+/// Each small chunk of a history costs an fsync. Issuing also blocks while a node has more of them than it has lately
+/// saved in this time, within the bounds below.
+constexpr Duration max_chunk_backlog = std::chrono::seconds(2);
+constexpr std::size_t min_chunk_backlog_count = 256;
+constexpr std::size_t max_chunk_backlog_count = 4096;
 /// The sizes of unconfirmed files are estimated from the earlier ones. These limit the harm of a wrong estimate.
 constexpr std::size_t initial_confirmation_count = 8;
 constexpr std::size_t min_confirmation_count = 2;
@@ -39,6 +44,7 @@ struct OutputGroup {
   std::vector<StagedOutput> outputs;
   std::uint64_t position = 0;  ///< That of the last confirmation.
   std::uint64_t size = 0;
+  std::size_t chunk_count = 0;  ///< The files of the records of histories.
 };
 
 class ClusterOutputs final : public OutputService, public CheckpointParticipant {
@@ -92,7 +98,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     for (const StagedOutput& output : outputs) byte_count += output.size;
     largest_confirmed_bytes_ = std::max(largest_confirmed_bytes_.value_or(0), byte_count);
     if (outputs.empty()) return;
-    block_issuing_until([this] { return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes; });
+    block_issuing_until([this] {
+      return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes && unsaved_chunk_count_ < max_unsaved_chunk_count_;
+    });
     const std::scoped_lock lock(*monitor_);
     for (StagedOutput& output : outputs) {
       if (!open_group_ || open_group_->size >= max_group_bytes) {
@@ -100,9 +108,12 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
         jobs_.submit_job([this, group = open_group_] { save_group(group); });
       }
       const std::uint64_t size = std::max(output.size, min_output_bytes);
+      const std::size_t chunk_count = output.history_stamp ? output.member_names.size() : 0;
       confirmed_bytes_ += size;
       progress_.add_pending_bytes(size);
       open_group_->size += size;
+      open_group_->chunk_count += chunk_count;
+      unsaved_chunk_count_ += chunk_count;
       open_group_->position = position;
       open_group_->outputs.push_back(std::move(output));
     }
@@ -250,10 +261,19 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     if (is_cancelled_) return;
     if (open_group_ == group) open_group_.reset();
     lock.unlock();
+    const Duration start_time = context_.platform.get_clock().get_time();
     relay_.add_reports(writer_.save_outputs(group->outputs, group->position));
     progress_.add_finished_bytes(group->size);
     lock.lock();
     saved_bytes_ += group->size;
+    unsaved_chunk_count_ -= group->chunk_count;
+    if (group->chunk_count != 0) {
+      const Duration chunk_time =
+          (context_.platform.get_clock().get_time() - start_time) / static_cast<std::int64_t>(group->chunk_count);
+      max_unsaved_chunk_count_ =
+          std::clamp<std::size_t>(max_chunk_backlog / std::max(chunk_time, Duration(1)), min_chunk_backlog_count,
+                                  std::min(2 * max_unsaved_chunk_count_, max_chunk_backlog_count));
+    }
     is_degraded_ = writer_.is_degraded();
     monitor_->notify_all();
     lock.unlock();
@@ -295,6 +315,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   std::uint64_t confirmed_bytes_ = 0;
   std::uint64_t checkpoint_bytes_ = 0;
   std::uint64_t saved_bytes_ = 0;
+  std::size_t unsaved_chunk_count_ = 0;
+  std::size_t max_unsaved_chunk_count_ = min_chunk_backlog_count;
   std::shared_ptr<OutputGroup> open_group_;  ///< Its job has not started, so it can take more outputs.
   bool is_degraded_ = false;
   bool is_cancelled_ = false;

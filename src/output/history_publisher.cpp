@@ -19,6 +19,7 @@ using history::LogEntry;
 constexpr std::size_t extra_mark_count = 4;
 /// Of the records that share their fsyncs. Other outputs wait meanwhile.
 constexpr std::size_t max_batch_size = 64;
+constexpr std::size_t max_undelivered_count = 2 * max_batch_size;
 constexpr Duration history_request_interval = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -94,7 +95,8 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
   const auto record =
       std::make_shared<Record>(Record{report.record, history::decode_stamp(report.record.history_stamp)});
   const bool needs_delivery = report.is_replicated && !report.is_staged;
-  if (!needs_delivery) pool_.finish_jobs();  // It is not durable until the earlier records are published.
+  // A record without copies is not durable until the earlier ones are published. Otherwise this blocks the issuing.
+  if (!needs_delivery || undelivered_count_ >= max_undelivered_count) pool_.finish_jobs();
 
   record->stamp.hash = report.hash;
   std::unique_lock lock(*monitor_);
@@ -122,6 +124,7 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
   record->missing_piece_count = count_pieces(record->stored);
   history.unpublished_records.push_back(record);
   lock.unlock();
+  ++undelivered_count_;
   if (needs_delivery) return start_delivery(target, record);
 
   // A node that lacked space beside the store has sent copies of its part.
@@ -199,6 +202,7 @@ void HistoryPublisher::publish_records(storage::ReplicatedStore& store, const Pa
       lock.lock();
       const std::shared_ptr<Record> record = std::move(history.unpublished_records.front());
       history.unpublished_records.pop_front();
+      --undelivered_count_;
       lock.unlock();
       context_.directories.remove_entry(published.staging_path.parent_path());
       release_shared_copies(target, *record);

@@ -150,6 +150,7 @@ class HistoryPublisher {
   const std::uint64_t start_position_;
   std::set<Path> staged_targets_;  ///< Since the last publish_staged_records(). For the thread of add_record().
   std::atomic<bool> has_repeating_histories_ = false;
+  std::atomic<std::size_t> undelivered_count_ = 0;  ///< Of the `unpublished_records` of all histories.
   std::atomic<bool> is_cancelled_ = false;
 
   // Guarded by fence_monitor_, which is also held during each change of a store, and is locked before monitor_.

@@ -290,6 +290,7 @@ void HistoryPublisher::restore_stores(storage::ReplicatedStore& store) {
     for (const std::shared_ptr<Record>& record : live_records.subspan(count)) {
       record->missing_piece_count = count_pieces(record->stored);
       history.unpublished_records.push_back(record);
+      ++undelivered_count_;
       missing_records.emplace_back(target, record);
     }
   }

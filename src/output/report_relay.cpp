@@ -14,6 +14,8 @@ constexpr const char* report_topic = "outputs";
 constexpr const char* flushed_topic = "outputs-flushed";
 constexpr const char* acknowledged_topic = "outputs-acknowledged";
 constexpr std::size_t max_queued_report_count = 4096;
+/// A record of a history has many files, and a checkpoint waits for the queue.
+constexpr std::size_t record_report_weight = 16;
 constexpr Duration coalescing_delay = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -54,7 +56,9 @@ void ReportRelay::start_flush() { handle_message({Message::Kind::flush}); }
 
 void ReportRelay::handle_message(Message message) {
   const std::scoped_lock lock(*monitor_);
-  wait_until([this] { return reports_.size() < max_queued_report_count; });
+  wait_until([this] { return queued_weight_ < max_queued_report_count; });
+  for (const OutputReport& report : message.reports)
+    queued_weight_ += report.record.history_stamp.empty() ? 1 : record_report_weight;
   added_count_ += message.reports.size();
   std::ranges::move(message.reports, std::back_inserter(reports_));
   if (message.kind == Message::Kind::flush) ++flush_count_;
@@ -84,6 +88,7 @@ void ReportRelay::forward_reports() {
                        [&] { return is_draining_ || is_flush_due() || is_awaited() || is_cancelled_; });
   }
   Message message{is_flush_due() ? Message::Kind::flush : Message::Kind::reports, std::exchange(reports_, {})};
+  queued_weight_ = 0;
   if (is_flush_due()) flush_count_ = 0;
   const bool needs_acknowledgement = is_awaited();
   if (needs_acknowledgement) message.waiting_node_index = context_.options.node_index;

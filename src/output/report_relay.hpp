@@ -57,6 +57,7 @@ class ReportRelay {
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
   std::vector<storage::OutputReport> reports_;
+  std::size_t queued_weight_ = 0;  ///< Of reports_.
   std::uint64_t added_count_ = 0;
   std::uint64_t forwarded_count_ = 0;
   std::uint64_t awaited_count_ = 0;  ///< The added_count_ at the last wait_for_publisher().

@@ -27,7 +27,7 @@ struct AppendedArray : zarr::Array {
   bool is_constant = false;
   bool is_narrowed = false;  ///< From double to single precision.
   bool is_mean = false;
-  std::string missing_marker{};  ///< The _FillValue of a mean, in double precision.
+  std::string missing_marker{};  ///< Only for the digest: the _FillValue of a mean, in double precision.
   std::string omitted_value{};   ///< The stored scalar of a cell in an omitted tile.
   PointRange points{};
   static auto get_fields(auto& self) {
@@ -95,18 +95,31 @@ constexpr std::size_t record_chunk_bytes = std::size_t{4} << 20;
 /// xarray reads the whole time coordinate when it opens a store.
 constexpr std::size_t times_per_chunk = 4096;
 constexpr const char* bounds_name = "time_bounds";
+/// The sums of different steps over one interval differ by rounding errors, also those of steps in single precision.
+constexpr double duration_tolerance = 1e-6;
 
+/// What the task needs beyond its arguments, which must stay as they are in the digests of stored runs.
 struct AppendClosure {
+  struct Array {
+    std::shared_ptr<const GhostLayout> grid;  ///< That of find_unordered_grid().
+    std::vector<double> markers{};            ///< The _FillValue and the missing_value of a mean.
+    std::size_t extremes_view = 0;            ///< Of a mean that has extremes.
+  };
+
+  std::vector<Array> arrays;
+  std::size_t mean_count = 0;
   std::shared_ptr<detail::StagedConstants::Chunks> constants{};  ///< Null if the record has none.
   bool has_omitted_tiles = false;                                ///< In a constant.
-  std::vector<std::shared_ptr<const GhostLayout>> grids{};       ///< For each array, that of find_unordered_grid().
+  bool has_markers = false;                                      ///< In any array.
+  std::string time_units{};                                      ///< Set if they need another spelling.
 };
 
 const AppendClosure& get_append_closure(const TaskContext& context) {
   return *static_cast<const AppendClosure*>(context.get_closure());
 }
 
-/// View 0 only places the point. One view for each array follows, and then the duration of each mean.
+/// View 0 only places the point. One view for each array follows, then the duration of each mean, and then
+/// the extremes of each.
 constexpr std::size_t first_array_view = 1;
 constexpr std::size_t max_field_count = detail::max_access_count - first_array_view;
 
@@ -116,11 +129,13 @@ std::span<const T> get_values(const TaskContext& context, std::size_t index) {
           context.views[index].size * context.access_types[index].element.size / sizeof(T)};
 }
 
-double read_common_duration(const TaskContext& context, std::size_t array_count) {
-  const double duration = get_values<double>(context, first_array_view + array_count).front();
-  for (std::size_t index = first_array_view + array_count; index < context.views.size(); ++index) {
+double read_common_duration(const TaskContext& context) {
+  const AppendClosure& closure = get_append_closure(context);
+  const std::size_t first_view = first_array_view + closure.arrays.size();
+  const double duration = get_values<double>(context, first_view).front();
+  for (std::size_t index = first_view; index < first_view + closure.mean_count; ++index) {
     const double other_duration = get_values<double>(context, index).front();
-    if (other_duration != duration) {
+    if (std::fabs(other_duration - duration) > duration_tolerance * duration) {
       throw Error(fmt::format("the means of one record must cover the same duration, but have {} and {}", duration,
                               other_duration));
     }
@@ -128,23 +143,37 @@ double read_common_duration(const TaskContext& context, std::size_t array_count)
   return duration;
 }
 
-/// Returns the elements of view `index`, which are a mean or have double precision, as `array` stores them.
-std::string convert_elements(const TaskContext& context, std::size_t index, const storage::AppendedArray& array,
-                             std::size_t array_count) {
-  std::string bytes(get_values<double>(context, index).size() * array.get_scalar_size(), '\0');
-  const double duration = array.is_mean ? read_common_duration(context, array_count) : 1;
-  const double marker =
-      array.missing_marker.empty() ? std::nan("") : detail::load_value<double>(array.missing_marker.data());
-  char* destination = bytes.data();
-  for (const double sum : get_values<double>(context, index)) {
-    double value = !array.is_mean ? sum : duration != 0 ? sum / duration : std::nan("");
-    // The mean of a constant differs from it by rounding errors, and by those of a field of single precision.
-    if (std::fabs(value - marker) <= 1e-7 * std::fabs(marker)) value = marker;
-    array.is_narrowed ? detail::store_value(destination, static_cast<float>(value))
-                      : detail::store_value(destination, value);
-    destination += array.is_narrowed ? sizeof(float) : sizeof(double);
+/// Returns the elements of the array `array_index`, which are a mean or have double precision, as `array` stores them.
+std::string convert_elements(const TaskContext& context, std::size_t array_index, const storage::AppendedArray& array) {
+  const FloatExceptionMask mask;
+  const AppendClosure::Array& description = get_append_closure(context).arrays[array_index];
+  const std::span sums = get_values<double>(context, first_array_view + array_index);
+  const std::span extremes = description.extremes_view != 0
+                                 ? get_values<SampleExtremes>(context, description.extremes_view)
+                                 : std::span<const SampleExtremes>();
+  const double duration = array.is_mean ? read_common_duration(context) : 1;
+  std::string bytes(sums.size() * array.get_scalar_size(), '\0');
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    double value = !array.is_mean ? sums[index] : duration != 0 ? sums[index] / duration : std::nan("");
+    // Without extremes, only a cell that was always missing shows. Its mean has rounding errors.
+    const auto is_missing = [&](double marker) {
+      return !extremes.empty() ? extremes[index].has_sample(marker)
+                               : std::fabs(value - marker) <= 1e-7 * std::fabs(marker);
+    };
+    if (std::ranges::any_of(description.markers, is_missing)) value = description.markers.front();
+    array.is_narrowed ? detail::store_value(&bytes[index * sizeof(float)], static_cast<float>(value))
+                      : detail::store_value(&bytes[index * sizeof(double)], value);
   }
   return bytes;
+}
+
+std::string adapt_metadata(const AppendClosure& closure, const std::string& metadata) {
+  zarr::MetadataFiles files{{history::metadata_name, metadata}};
+  if (closure.has_markers) zarr::add_reader_attributes(files);
+  if (closure.time_units.empty()) return files.at(history::metadata_name);
+  nlohmann::json consolidated = nlohmann::json::parse(files.at(history::metadata_name));
+  consolidated["metadata"][fmt::format("{}/.zattrs", history::time_name)]["units"] = closure.time_units;
+  return history::format_document(consolidated);
 }
 
 std::string encode_chunk(const TaskContext& context, const storage::AppendArguments& arguments, std::size_t array_index,
@@ -153,10 +182,9 @@ std::string encode_chunk(const TaskContext& context, const storage::AppendArgume
   const std::size_t index = first_array_view + array_index;
   std::string buffer;
   std::string_view bytes = view_elements(get_values<char>(context, index));
-  if (array.is_mean || array.is_narrowed)
-    bytes = buffer = convert_elements(context, index, array, arguments.arrays.size());
+  if (array.is_mean || array.is_narrowed) bytes = buffer = convert_elements(context, array_index, array);
   const std::size_t element_size = context.access_types[index].element.size / (array.is_narrowed ? 2 : 1);
-  if (const auto& grid = get_append_closure(context).grids[array_index]) {
+  if (const auto& grid = get_append_closure(context).arrays[array_index].grid) {
     const auto [begin, end] = get_chunk_elements(array, chunk, element_size);
     bytes = buffer = GridChunk(*grid, {begin, end}).arrange_values(bytes, element_size, array.omitted_value);
   }
@@ -180,11 +208,11 @@ void stage_record_part(const TaskContext& context) {
     part.files.push_back({name, contents->emplace_back(std::move(bytes))});
   };
   if (context.point == 0) {
-    add_file(history::metadata_name, arguments.metadata, false);
+    add_file(history::metadata_name, adapt_metadata(closure, arguments.metadata), false);
     if (closure.has_omitted_tiles) add_file(history::omitted_tiles_name, "1", false);
     add_file(fmt::format("{}/0", history::time_name), std::string(view_bytes(time)), true);
-    if (context.views.size() > first_array_view + arguments.arrays.size()) {
-      const std::array bounds{time - read_common_duration(context, arguments.arrays.size()), time};
+    if (closure.mean_count != 0) {
+      const std::array bounds{time - read_common_duration(context), time};
       add_file(fmt::format("{}/0.0", bounds_name), std::string(view_bytes(bounds)), true);
     }
   }
@@ -209,7 +237,7 @@ storage::AppendedArray describe_appended_array(const detail::Frontend& frontend,
                             field.name));
   }
   storage::AppendedArray array{describe_field(frontend, field), is_constant};
-  array.is_mean = !is_constant && find_mean_duration(frontend.registry, field.field).has_value();
+  array.is_mean = !is_constant && find_mean(frontend.registry, field.field) != nullptr;
   if (array.is_mean) {
     if (array.data_type != "<f8") throw Error(fmt::format("the mean \"{}\" cannot have another scalar", field.name));
     array.missing_marker = zarr::find_missing_marker(array).value();
@@ -220,14 +248,13 @@ storage::AppendedArray describe_appended_array(const detail::Frontend& frontend,
   if (array.is_narrowed) array.data_type = "<f4";
   if (find_masked_grid(frontend, field.field) != nullptr)
     array.omitted_value = zarr::find_missing_marker(array).value_or("");
-  zarr::choose_chunk_bytes(array, record_chunk_bytes);
+  zarr::choose_chunk_bytes(array, record_chunk_bytes, !frontend.is_run_of_version_07);
   array.compressor = written_compressor;
   if (!is_constant) array.record = {.dimension = history::time_name};
   return array;
 }
 
 std::string format_record_metadata(std::span<const storage::AppendedArray> arrays, const HistoryOptions& options) {
-  cf::TimeUnits(options.time_units, cf::parse_calendar(options.calendar));
   zarr::Store store{{arrays.begin(), arrays.end()}, options.attributes};
   zarr::Array time{.name = history::time_name, .data_type = "<f8"};
   time.record = {.records_per_chunk = times_per_chunk, .dimension = history::time_name};
@@ -268,6 +295,46 @@ ChunkAccesses assign_chunks(Runtime& runtime, detail::Frontend& frontend, std::s
   return chunks;
 }
 
+std::vector<double> list_markers(const Attributes& attributes) {
+  std::vector<double> markers;
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    const auto entry = attributes.find(name);
+    if (entry == attributes.end()) continue;
+    if (const auto* number = std::get_if<double>(&entry->second); number != nullptr && !std::isnan(*number))
+      markers.push_back(*number);
+    if (const auto* integer = std::get_if<std::int64_t>(&entry->second))
+      markers.push_back(static_cast<double>(*integer));
+  }
+  return markers;
+}
+
+/// Adds the companions of the means among `fields` to `accesses`, which are those of assign_chunks().
+std::shared_ptr<AppendClosure> create_append_closure(const detail::Frontend& frontend,
+                                                     std::span<const NamedField> fields,
+                                                     const storage::AppendArguments& arguments, Subset duration,
+                                                     std::vector<DynamicAccess>& accesses) {
+  auto closure = std::make_shared<AppendClosure>();
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const storage::AppendedArray& array = arguments.arrays[index];
+    std::vector<double> markers = list_markers(array.attributes);
+    closure->has_markers |= !markers.empty();
+    closure->has_omitted_tiles |= array.is_constant && find_masked_grid(frontend, fields[index].field) != nullptr;
+    closure->arrays.push_back({find_unordered_grid(frontend, fields[index])});
+    if (!array.is_mean) continue;
+    closure->arrays.back().markers = std::move(markers);
+    ++closure->mean_count;
+    accesses.push_back({find_mean(frontend.registry, fields[index].field)->duration, duration.handle, Privilege::read});
+  }
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (closure->arrays[index].markers.empty()) continue;
+    const std::optional<Handle> extremes = find_mean(frontend.registry, fields[index].field)->extremes;
+    if (!extremes) continue;
+    closure->arrays[index].extremes_view = accesses.size();
+    accesses.push_back({*extremes, accesses[first_array_view + index].subset, Privilege::read});
+  }
+  return closure;
+}
+
 }  // namespace
 
 bool is_append_task(const TaskType& task) { return &task == &append_task; }
@@ -281,33 +348,37 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   storage::AppendArguments arguments{.time_bits = std::bit_cast<std::uint64_t>(time), .arrays = {}, .metadata = {}};
   std::vector<Handle> means;
+  std::string time_units;
   call_with_store_errors("append_fields", site, path, [&] {
     zarr::check_store_extension(path);
     if (!std::isfinite(time)) throw Error(fmt::format("the time is {}, expected a finite number", time));
+    std::size_t access_count = fields.size();
     for (const NamedField& field : fields) {
       const bool is_constant = arguments.arrays.size() >= named_fields.size();
       const auto& array = arguments.arrays.emplace_back(
           describe_appended_array(*frontend_, field, is_constant, options.is_single_precision));
-      if (array.is_mean) means.push_back(field.field);
+      if (!array.is_mean) continue;
+      check_mean_history(*frontend_, field, path);
+      means.push_back(field.field);
+      access_count +=
+          !list_markers(array.attributes).empty() && find_mean(frontend_->registry, field.field)->extremes ? 2 : 1;
     }
-    if (fields.size() + means.size() > max_field_count) {
-      throw Error(fmt::format("{} fields, of which {} are means that count twice, exceed the limit of {}",
-                              fields.size(), means.size(), max_field_count));
+    if (access_count > max_field_count) {
+      throw Error(fmt::format(
+          "{} fields exceed the limit of {}. Each of the {} means counts twice, and three times with a fill value",
+          fields.size(), max_field_count, means.size()));
     }
+    time_units =
+        cf::TimeUnits(options.time_units, cf::parse_calendar(options.calendar)).respell_units(options.time_units);
     arguments.metadata = format_record_metadata(arguments.arrays, options);
   });
 
   ChunkAccesses chunks = assign_chunks(*this, *frontend_, fields, named_fields.size(), arguments, site);
   const Subset duration = create_range(0, 1, site);
-  for (const Handle mean : means)
-    chunks.accesses.push_back(
-        {find_mean_duration(frontend_->registry, mean).value(), duration.handle, Privilege::read});
+  const auto closure = create_append_closure(*frontend_, fields, arguments, duration, chunks.accesses);
+  if (time_units != options.time_units) closure->time_units = time_units;
   if (!frontend_->staged_constants) frontend_->staged_constants = std::make_shared<detail::StagedConstants>();
-  const auto closure = std::make_shared<AppendClosure>();
   if (!options.constants.empty()) closure->constants = frontend_->staged_constants->get_chunks(path, options.constants);
-  for (const NamedField& field : options.constants)
-    closure->has_omitted_tiles |= find_masked_grid(*frontend_, field.field) != nullptr;
-  for (const NamedField& field : fields) closure->grids.push_back(find_unordered_grid(*frontend_, field));
   const std::string encoded_arguments = storage::encode(arguments);
   flush_launches();
   const std::uint64_t position = frontend_->position;
@@ -321,7 +392,7 @@ void Runtime::append_fields(std::string_view path, const std::vector<NamedField>
   if (frontend_->context.outputs) frontend_->context.outputs->expect_history_record(position);
   for (const SubsetList list : chunks.lists) destroy(list, site);
   destroy(duration, site);
-  for (const Handle mean : means) reset_mean(*this, frontend_->registry, mean, site);
+  for (const Handle mean : means) reset_mean(*this, frontend_->registry, mean, path, site);
 }
 
 }  // namespace reprise

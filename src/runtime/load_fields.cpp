@@ -17,6 +17,7 @@
 #include "encoding/scalars.hpp"
 #include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
+#include "runtime/time_means.hpp"
 #include "zarr/chunk_reader.hpp"
 #include "zarr/store_files.hpp"
 
@@ -637,12 +638,16 @@ StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
 }
 
 Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, CallSite site) {
-  return load_arrays(*this, *frontend_, path, named_fields, std::nullopt, site);
+  return load_with_means(*this, *frontend_, path, named_fields, site, [&](const std::vector<NamedField>& fields) {
+    return load_arrays(*this, *frontend_, path, fields, std::nullopt, site);
+  });
 }
 
 Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, std::int64_t record,
                                 CallSite site) {
-  return load_arrays(*this, *frontend_, path, named_fields, record, site);
+  return load_with_means(*this, *frontend_, path, named_fields, site, [&](const std::vector<NamedField>& fields) {
+    return load_arrays(*this, *frontend_, path, fields, record, site);
+  });
 }
 
 }  // namespace reprise

@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <numeric>
+#include <set>
 
 #include "data/checksum.hpp"
 #include "reprise/runtime.hpp"
@@ -221,8 +222,12 @@ ElementType Runtime::get_element_type(Handle field, CallSite site) {
 
 void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
   if (frontend_->registry.find_field_key(field) == 0) refuse_handle("destroy", site, "field", field);
+  const std::optional<MeanState> mean = std::exchange(frontend_->registry.get_mean(field), std::nullopt);
   frontend_->registry.destroy_field(field);
   record_registry_change(*frontend_, field.slot);
+  if (!mean || !mean->extremes) return;
+  destroy_dynamic_field(mean->duration, site);
+  destroy_dynamic_field(*mean->extremes, site);
 }
 
 std::size_t Runtime::get_read_size(Handle field, Handle subset, CallSite site) {
@@ -286,8 +291,11 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
 
 std::uint64_t Runtime::compute_checksum(CallSite site) {
   std::vector<DynamicFuture> field_hashes;
+  std::set<std::uint32_t> extremes_slots;  // Reprise 0.7.0 had none, and its checksums stay valid.
   for (const Handle field : frontend_->registry.list_live_fields()) {
     const FieldEntry& entry = frontend_->registry.get_field(frontend_->registry.find_field_key(field));
+    if (entry.mean && entry.mean->extremes) extremes_slots.insert(entry.mean->extremes->slot);
+    if (extremes_slots.contains(field.slot)) continue;
     std::vector<std::size_t> sizes(entry.offsets.size());
     std::adjacent_difference(entry.offsets.begin(), entry.offsets.end(), sizes.begin());
     const Partition tiles = create_partition(std::span(sizes).subspan(1), site);

@@ -8,6 +8,7 @@
 #include "checkpoint/format.hpp"
 #include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
+#include "runtime/time_means.hpp"
 
 namespace reprise {
 namespace storage {
@@ -38,6 +39,7 @@ void list_files(const TaskContext& context, std::string_view encoded_arguments) 
   part.owner = arguments;
   part.point_count = arguments->point_count;
   if (context.point == 0) {
+    zarr::add_reader_attributes(arguments->metadata);
     for (const auto& [name, text] : arguments->metadata) {
       if (!name.ends_with(mask_suffix)) part.files.push_back({name, text});
     }
@@ -97,7 +99,7 @@ zarr::MetadataFiles format_masked_metadata(const detail::Frontend& frontend, con
 
 void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                           const Attributes& attributes, CallSite site) {
-  const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
+  const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, add_mean_companions(*frontend_, named_fields));
   frontend_->check_usable();
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   zarr::Store store{{}, attributes};

@@ -24,6 +24,12 @@ std::vector<Subset> create_chunk_subsets(detail::Frontend& frontend, const Named
   return subsets;
 }
 
+/// Whether the shapes have the same lengths above 1 in different orders.
+bool is_transposed(std::vector<std::size_t> shape, std::vector<std::size_t> other_shape) {
+  for (std::vector<std::size_t>* lengths : {&shape, &other_shape}) std::erase(*lengths, 1);
+  return shape != other_shape && std::ranges::is_permutation(shape, other_shape);
+}
+
 /// Spreads the chunks evenly over `range`, so that fields of different sizes have a point's chunks on one node.
 SubsetList create_chunk_list(Runtime& runtime, std::span<const Subset> subsets, PointRange range,
                              std::size_t point_count, CallSite site) {
@@ -79,9 +85,18 @@ std::string encode_cell_mask(const detail::Frontend& frontend, Handle field, con
 }
 
 ElementRange get_chunk_elements(const zarr::Array& array, std::size_t chunk, std::size_t element_size) {
+  // A chunk is a range of rows in one block, which has all indices of the dimensions from the last divided one on.
+  std::size_t block_bytes = array.get_scalar_size();
+  for (std::size_t dimension = array.shape.size(); dimension-- != 0;) {
+    block_bytes *= array.shape[dimension];
+    if (array.chunk_shape[dimension] < array.shape[dimension]) break;
+  }
+  const std::size_t block_length = block_bytes / element_size;
   const std::size_t length = array.get_chunk_bytes() / element_size;
-  const std::size_t element_count = array.get_scalar_count() * array.get_scalar_size() / element_size;
-  return {chunk * length, std::min((chunk + 1) * length, element_count)};
+  const std::size_t chunks_per_block = std::max<std::size_t>(1, zarr::divide_rounding_up(block_length, length));
+  const std::size_t block_begin = chunk / chunks_per_block * block_length;
+  const std::size_t offset = chunk % chunks_per_block * length;
+  return {block_begin + offset, block_begin + std::min(offset + length, block_length)};
 }
 
 std::string expand_masked_chunk(const zarr::Array& array, std::size_t chunk, std::string_view mask,
@@ -99,8 +114,14 @@ std::shared_ptr<const GhostLayout> find_unordered_grid(const detail::Frontend& f
 
 std::vector<NamedField> shape_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
   for (NamedField& field : fields) {
-    if (field.shape.empty() && find_unordered_grid(frontend, field))
-      field.shape = get_grid_shape(frontend.registry.get_field(frontend.registry.find_field_key(field.field)));
+    if (!find_unordered_grid(frontend, field)) continue;
+    const auto grid_shape = get_grid_shape(frontend.registry.get_field(frontend.registry.find_field_key(field.field)));
+    if (field.shape.empty()) field.shape = grid_shape;
+    if (frontend.is_run_of_version_07 || !is_transposed(field.shape, grid_shape)) continue;
+    throw Error(
+        fmt::format("\"{}\" has the shape ({}), but its grid has ({}) in the same order, with the last length "
+                    "varying fastest. Give its dimensions in that order",
+                    field.name, fmt::join(field.shape, ", "), fmt::join(grid_shape, ", ")));
   }
   return fields;
 }
@@ -173,7 +194,7 @@ ChunkAccesses create_chunk_accesses(Runtime& runtime, detail::Frontend& frontend
                                     std::size_t point_count, GridOrder grid_order, CallSite site) {
   const auto get_layout = [&](std::size_t index) {
     return std::tuple(arrays[index].get_element_count(), arrays[index].get_chunk_length(),
-                      find_unordered_grid(frontend, fields[index]));
+                      arrays[index].get_chunk_count(), find_unordered_grid(frontend, fields[index]));
   };
   ChunkAccesses chunks;
   for (std::size_t first = 0, index = 0; first < fields.size(); first = index) {

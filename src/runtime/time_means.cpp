@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <bit>
 #include <cmath>
-#include <cstring>
 
 #include "data/names.hpp"
 #include "runtime/store_layout.hpp"
@@ -11,21 +12,26 @@
 namespace reprise {
 namespace {
 
-/// The registry is the only state that links the two fields, so the link follows the program through a jump.
-std::string format_duration_name(Handle mean) {
-  return fmt::format("duration of mean {}.{}", mean.slot, mean.generation);
+/// Unsigned keys have the order of their values. That of a number is never zero.
+std::uint32_t compute_order_key(double value) {
+  const auto bits = std::bit_cast<std::uint32_t>(static_cast<float>(value));
+  return bits ^ (static_cast<std::uint32_t>(static_cast<std::int32_t>(bits) >> 31) | 0x8000'0000U);
 }
 
-/// The views are two tiles, or two interiors of one shape.
+/// The views are the sums, the values and perhaps the extremes: tiles, or interiors of one shape.
 template <class T>
 void add_weighted_values(const TaskContext& context) {
+  const FloatExceptionMask mask;
   const auto duration = detail::load_value<double>(context.get_arguments().data());
   const std::size_t component_count = context.access_types[0].element.size / sizeof(double);
   auto* sums = static_cast<double*>(context.views[0].data);
   const auto* values = static_cast<const T*>(context.views[1].data);
+  auto* extremes = context.views.size() > 2 ? static_cast<SampleExtremes*>(context.views[2].data) : nullptr;
   const auto add_run = [&](std::size_t first, std::size_t count) {
-    for (std::size_t index = first * component_count; index < (first + count) * component_count; ++index)
-      sums[index] += duration * values[index];
+    const std::size_t end = (first + count) * component_count;
+    for (std::size_t index = first * component_count; index < end; ++index) sums[index] += duration * values[index];
+    if (extremes == nullptr) return;
+    for (std::size_t index = first * component_count; index < end; ++index) extremes[index].add_sample(values[index]);
   };
   const ViewShape* shape = context.access_types[0].shape;
   if (shape == nullptr) return add_run(0, context.views[0].size);
@@ -40,33 +46,123 @@ void clear_sums(const TaskContext& context) {
               0);
 }
 
-constexpr TaskType add_doubles_task = define_counted_task("add_to_mean", add_weighted_values<double>);
-constexpr TaskType add_floats_task = define_counted_task("add_single_precision_to_mean", add_weighted_values<float>);
-
 void add_duration(const TaskContext& context) {
   *static_cast<double*>(context.views[0].data) += detail::load_value<double>(context.get_arguments().data());
 }
 
+/// A tile that the store's run has omitted loads as NaN.
+void count_nonzero_sums(const TaskContext& context) {
+  const std::span sums(static_cast<const double*>(context.views[0].data),
+                       context.views[0].size * context.access_types[0].element.size / sizeof(double));
+  const std::uint64_t count = std::ranges::count_if(sums, [](double sum) { return std::islessgreater(sum, 0.0); });
+  context.set_result(std::as_bytes(std::span(&count, 1)));
+}
+
+constexpr TaskType add_doubles_task = define_counted_task("add_to_mean", add_weighted_values<double>);
+constexpr TaskType add_floats_task = define_counted_task("add_single_precision_to_mean", add_weighted_values<float>);
 constexpr TaskType add_duration_task = define_internal_task("add_duration_to_mean", add_duration);
 constexpr TaskType clear_sums_task = define_internal_task("reset_mean", clear_sums);
+constexpr TaskType count_sums_task =
+    define_internal_task("check_loaded_mean", count_nonzero_sums, element_type_of<std::uint64_t>);
+
+/// Returns the future of an index launch of `task` over the tiles of `field`.
+DynamicFuture launch_on_tiles(Runtime& runtime, const TaskType& task, Handle field, Privilege privilege,
+                              CallSite site) {
+  const Partition tiles = runtime.create_partition(runtime.get_tile_sizes(field, site), site);
+  const DynamicAccess access{field, tiles.get_tiles().handle, privilege};
+  DynamicFuture results =
+      runtime.launch_dynamic(task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
+  runtime.destroy(tiles, site);
+  return results;
+}
+
+std::string format_duration_name(const NamedField& mean) { return "reprise_duration_of_" + mean.name; }
+
+/// Returns null unless `field` is a mean whose companions go to stores.
+const MeanState* find_stored_mean(const detail::Frontend& frontend, const NamedField& field) {
+  return frontend.is_run_of_version_07 ? nullptr : find_mean(frontend.registry, field.field);
+}
+
+void append_companions(const NamedField& mean, const MeanState& state, std::vector<NamedField>& fields) {
+  fields.emplace_back(format_duration_name(mean), state.duration);
+  NamedField& extremes = fields.emplace_back("reprise_extremes_of_" + mean.name, state.extremes.value());
+  extremes.dimensions = mean.dimensions;
+  extremes.shape = mean.shape;
+  extremes.order = mean.order;
+}
 
 }  // namespace
 
-std::optional<Handle> find_mean_duration(const Registry& registry, Handle mean) {
-  const std::string name = format_duration_name(mean);
-  for (const Handle field : registry.list_live_fields()) {
-    if (registry.get_field(registry.find_field_key(field)).name == name) return field;
-  }
-  return std::nullopt;
+void SampleExtremes::add_sample(double value) {
+  const std::uint32_t key = compute_order_key(value);
+  inverted_minimum = std::max(inverted_minimum, ~key);
+  maximum = std::max(maximum & ~1U, key & ~1U) | (maximum & 1U) | static_cast<std::uint32_t>(value == 0);
 }
 
-void reset_mean(Runtime& runtime, const Registry& registry, Handle mean, CallSite site) {
-  for (const Handle field : {mean, find_mean_duration(registry, mean).value()}) {
-    const Partition tiles = runtime.create_partition(runtime.get_tile_sizes(field, site), site);
-    const DynamicAccess access{field, tiles.get_tiles().handle, Privilege::write};
-    runtime.launch_dynamic(clear_sums_task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
-    runtime.destroy(tiles, site);
+bool SampleExtremes::has_sample(double marker) const {
+  if (marker == 0) return (maximum & 1U) != 0;
+  const std::uint32_t key = compute_order_key(marker);
+  return inverted_minimum == ~key || (maximum & ~1U) == (key & ~1U);
+}
+
+const MeanState* find_mean(const Registry& registry, Handle field) {
+  const std::uint32_t key = registry.find_field_key(field);
+  return key != 0 && registry.get_field(key).mean ? &*registry.get_field(key).mean : nullptr;
+}
+
+void check_mean_history(const detail::Frontend& frontend, const NamedField& mean, std::string_view path) {
+  const MeanState* state = find_stored_mean(frontend, mean);
+  if (state == nullptr || state->has_samples || state->last_history.empty() || state->last_history == path) return;
+  throw Error(
+      fmt::format("the record of the mean \"{}\" in '{}' has reset it, so it is empty. Create a mean for each history",
+                  mean.name, state->last_history));
+}
+
+void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_view path, CallSite site) {
+  MeanState state = *find_mean(registry, mean);
+  for (const std::optional<Handle>& field : {std::optional(mean), std::optional(state.duration), state.extremes}) {
+    if (field) launch_on_tiles(runtime, clear_sums_task, *field, Privilege::write, site);
   }
+  if (std::exchange(state.has_samples, false)) state.last_history = path;
+  registry.get_mean(mean) = std::move(state);
+}
+
+std::vector<NamedField> add_mean_companions(const detail::Frontend& frontend, std::vector<NamedField> fields) {
+  for (std::size_t index = 0, count = fields.size(); index < count; ++index) {
+    if (const MeanState* state = find_stored_mean(frontend, fields[index]))
+      append_companions(NamedField(fields[index]), *state, fields);
+  }
+  return fields;
+}
+
+Attributes load_with_means(Runtime& runtime, detail::Frontend& frontend, std::string_view path,
+                           const std::vector<NamedField>& fields, CallSite site,
+                           const std::function<Attributes(const std::vector<NamedField>&)>& load) {
+  if (std::ranges::none_of(fields, std::bind_front(find_stored_mean, std::cref(frontend)))) return load(fields);
+  const StoreDescription store = runtime.describe_store(path, site);
+  std::vector<NamedField> all_fields = fields;
+  std::vector<const NamedField*> bare_means;
+  for (const NamedField& field : fields) {
+    const MeanState* state = find_stored_mean(frontend, field);
+    if (state == nullptr) continue;
+    store.shapes.contains(format_duration_name(field)) ? append_companions(field, *state, all_fields)
+                                                       : bare_means.push_back(&field);
+    frontend.registry.get_mean(field.field)->has_samples = true;
+  }
+  const Attributes attributes = load(all_fields);
+  for (const NamedField* mean : bare_means) {
+    const DynamicFuture counts = launch_on_tiles(runtime, count_sums_task, mean->field, Privilege::read, site);
+    const DynamicFuture total = runtime.combine_futures(Reduction::sum, std::array{counts.get_header()}, site);
+    call_with_store_errors("load_fields", site, path, [&] {
+      if (detail::decode_result<std::uint64_t>(runtime.wait_dynamic(total, site)) == 0) return;
+      throw Error(
+          fmt::format("it has the sums of the mean \"{}\" without their duration, which Reprise 0.7.0 did not "
+                      "save. Leave that mean out, and its next record covers only the time from here on",
+                      mean->name));
+    });
+    reset_mean(runtime, frontend.registry, mean->field, "", site);
+  }
+  return attributes;
 }
 
 Handle Runtime::create_dynamic_mean(std::string_view name, const Partition& tiles, std::size_t component_count,
@@ -75,11 +171,17 @@ Handle Runtime::create_dynamic_mean(std::string_view name, const Partition& tile
     throw Error(fmt::format("create_mean at {}:{}: component_count is {}, but must be between 1 and {}", site.file,
                             site.line, static_cast<std::int64_t>(component_count), 1U << 17));
   }
-  const ElementType type(static_cast<std::uint32_t>(component_count * sizeof(double)), ScalarType::float64);
-  const Handle mean = create_dynamic_field(name, type, tiles, site);
+  const auto element_size = static_cast<std::uint32_t>(component_count * sizeof(double));
+  const Handle mean = create_dynamic_field(name, {element_size, ScalarType::float64}, tiles, site);
+  const std::string description = fmt::format("of mean {}.{}", mean.slot, mean.generation);
   const Partition scalar = create_partition(1, 1, site);
-  create_field<double>(format_duration_name(mean), scalar, site);
+  MeanState state{create_field<double>("duration " + description, scalar, site).handle};
   destroy(scalar, site);
+  static_assert(sizeof(SampleExtremes) == sizeof(double));
+  if (!frontend_->is_run_of_version_07) {
+    state.extremes = create_dynamic_field("extremes " + description, {element_size, ScalarType::uint64}, tiles, site);
+  }
+  frontend_->registry.get_mean(mean) = std::move(state);
   return mean;
 }
 
@@ -87,11 +189,10 @@ void Runtime::add_to_dynamic_mean(Handle mean, Handle field, const Partition& ti
   const auto refuse = [&](std::string_view cause) {
     throw Error(fmt::format("add_to_mean at {}:{}: {}", site.file, site.line, cause));
   };
-  const Registry& registry = frontend_->registry;
+  Registry& registry = frontend_->registry;
   const ElementType mean_type = get_element_type(mean, site);
   const ElementType type = get_element_type(field, site);
-  const std::optional<Handle> duration_field = find_mean_duration(registry, mean);
-  if (!duration_field) refuse("the argument mean is not a result of create_mean");
+  if (find_mean(registry, mean) == nullptr) refuse("the argument mean is not a result of create_mean");
   if (!std::isfinite(duration) || duration < 0)
     refuse(fmt::format("the duration is {}, expected at least 0", duration));
   const bool is_single = type == ElementType(mean_type.size / 2, ScalarType::float32);
@@ -104,14 +205,21 @@ void Runtime::add_to_dynamic_mean(Handle mean, Handle field, const Partition& ti
   } catch (const Error& error) {
     refuse(error.what());
   }
+  MeanState& state = *registry.get_mean(mean);
+  state.has_samples = true;
+  const Handle duration_field = state.duration;
   const Handle list = get_owned_cells(tiles).handle;
   const std::array accesses{DynamicAccess{mean, list, Privilege::read_write},
-                            DynamicAccess{field, list, Privilege::read}};
+                            DynamicAccess{field, list, Privilege::read},
+                            DynamicAccess{state.extremes.value_or(mean), list, Privilege::read_write}};
   const auto arguments = std::as_bytes(std::span(&duration, 1));
   launch_dynamic(is_single ? add_floats_task : add_doubles_task,
-                 {.accesses = accesses, .arguments = arguments, .point_count = tiles.get_tile_count()}, site);
+                 {.accesses = std::span(accesses).first(state.extremes ? 3 : 2),
+                  .arguments = arguments,
+                  .point_count = tiles.get_tile_count()},
+                 site);
   const Subset element = create_range(0, 1, site);
-  const DynamicAccess access{*duration_field, element.handle, Privilege::read_write};
+  const DynamicAccess access{duration_field, element.handle, Privilege::read_write};
   launch_dynamic(add_duration_task, {.accesses = {&access, 1}, .arguments = arguments}, site);
   destroy(element, site);
 }

@@ -1,17 +1,49 @@
-// A mean is a field of sums. A second field, of one element, has the sum of their durations. Both are ordinary fields,
-// so checkpoints and migrations need nothing else.
+// A mean is a field of sums with two companions: the sum of the durations, and the extremes of each cell's samples. All
+// three are ordinary fields, so checkpoints and migrations need nothing else. See journal/means-and-missing-values.md.
 #pragma once
 
-#include <optional>
+#include <cfenv>
+#include <span>
+#include <vector>
 
-#include "data/registry.hpp"
-#include "reprise/runtime.hpp"
+#include "runtime/frontend.hpp"
 
 namespace reprise {
 
-/// Returns the field with the duration of `mean`, or nothing unless create_mean() has returned that handle.
-std::optional<Handle> find_mean_duration(const Registry& registry, Handle mean);
-/// Issues the tasks that set the sums and the duration of `mean` to zero.
-void reset_mean(Runtime& runtime, const Registry& registry, Handle mean, CallSite site);
+/// Whether a cell's samples had a value: the program names its fill value only when it appends the mean. It has the
+/// lowest and the highest sample in single precision, and whether one was zero. All bits are zero before the first.
+struct SampleExtremes {
+  std::uint32_t inverted_minimum = 0;
+  std::uint32_t maximum = 0;  ///< The last bit is set if a sample was zero.
+
+  void add_sample(double value);
+  /// Exact for zero and for a `marker` outside the range of the other samples. It finds no other value.
+  [[nodiscard]] bool has_sample(double marker) const;
+};
+
+/// While one exists, no floating-point operation of this thread traps or sets a flag. Fill values overflow.
+class FloatExceptionMask {
+ public:
+  FloatExceptionMask() { std::feholdexcept(&environment_); }
+  FloatExceptionMask(const FloatExceptionMask&) = delete;
+  ~FloatExceptionMask() { std::fesetenv(&environment_); }
+
+ private:
+  std::fenv_t environment_{};
+};
+
+/// Returns null unless `field` is live, and a result of create_mean().
+const MeanState* find_mean(const Registry& registry, Handle field);
+/// Throws Error if the samples of `mean` have gone to a history other than `path`, and it has got none since.
+void check_mean_history(const detail::Frontend& frontend, const NamedField& mean, std::string_view path);
+/// Issues the tasks that set `mean` and its companions to zero, after its record in the history at `path`.
+void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_view path, CallSite site);
+/// Returns `fields`, followed by the companions of the means among them.
+std::vector<NamedField> add_mean_companions(const detail::Frontend& frontend, std::vector<NamedField> fields);
+/// Calls `load` for `fields`, with the companions of their means that the store at `path` has. Throws Error if it has
+/// the sums of a mean without their duration.
+Attributes load_with_means(Runtime& runtime, detail::Frontend& frontend, std::string_view path,
+                           const std::vector<NamedField>& fields, CallSite site,
+                           const std::function<Attributes(const std::vector<NamedField>&)>& load);
 
 }  // namespace reprise

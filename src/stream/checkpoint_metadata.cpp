@@ -173,6 +173,7 @@ std::string encode_metadata(CheckpointMetadata metadata) {
   document["upgrade_position"] = metadata.upgrade_position;
   document["version_05_end_position"] = metadata.version_05_end_position;
   document["accepts_netcdf_extension"] = metadata.accepts_netcdf_extension;
+  document["is_run_of_version_07"] = metadata.is_run_of_version_07;
   if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
     document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
   if (auto& loop = metadata.loop) {
@@ -220,6 +221,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   metadata.version_05_end_position = document.value(
       "version_05_end_position", is_after_version_05 ? metadata.upgrade_position : metadata.stream.position);
   metadata.accepts_netcdf_extension = document.value("accepts_netcdf_extension", true);
+  metadata.is_run_of_version_07 = document.value("is_run_of_version_07", true);
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =
         metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());

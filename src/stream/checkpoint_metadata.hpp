@@ -96,6 +96,7 @@ struct CheckpointMetadata {
   std::uint64_t upgrade_position = 0;         ///< Stream::upgrade_position.
   std::uint64_t version_05_end_position = 0;  ///< Stream::version_05_end_position.
   bool accepts_netcdf_extension = false;      ///< Stream::accepts_netcdf_extension.
+  bool is_run_of_version_07 = false;          ///< Stream::is_run_of_version_07.
   /// Each has a byte for every tile, so the fields of a grid share one.
   std::vector<GridVariant> grid_variants{};
 

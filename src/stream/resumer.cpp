@@ -106,6 +106,7 @@ void Resumer::load_target(const ResumePoint& point) {
   stream_.upgrade_position = std::min(target_->upgrade_position, target_->stream.position);
   stream_.version_05_end_position = std::min(target_->version_05_end_position, target_->stream.position);
   stream_.accepts_netcdf_extension = target_->accepts_netcdf_extension;
+  stream_.is_run_of_version_07 = target_->is_run_of_version_07;
   launch_sampler_.set_samples(std::move(target_->launch_samples));
   ProgramIdentity* identity = stream_.context.identity.get();
   if (identity == nullptr) return;
@@ -153,6 +154,7 @@ CheckpointMetadata Resumer::create_metadata() const {
   metadata.upgrade_position = stream_.upgrade_position;
   metadata.version_05_end_position = stream_.version_05_end_position;
   metadata.accepts_netcdf_extension = stream_.accepts_netcdf_extension;
+  metadata.is_run_of_version_07 = stream_.is_run_of_version_07;
   metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
   stream_.time_marks.save_marks(metadata.measurements);
   if (metadata.loop) metadata.loop->declarations = loop_->guard->get_declarations().list_skipped_declarations();

@@ -67,6 +67,8 @@ struct Stream {
   std::uint64_t version_05_end_position = 0;  ///< The same for Reprise 0.5 and earlier.
   /// Reprise 0.5 or earlier started the run, so its digest may have a save_fields to a path such as "state.nc".
   bool accepts_netcdf_extension = false;
+  /// Reprise 0.7.0 or earlier started the run, so its means and its histories keep the layout that its digest has.
+  bool is_run_of_version_07 = false;
   /// The position of the final checkpoint that the process has restored. A stream that ends at 0 needs none either.
   std::uint64_t final_checkpoint_position = 0;
   /// A span among the loop variables has other bounds than at first. Addresses may differ between nodes.

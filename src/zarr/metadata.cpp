@@ -392,6 +392,30 @@ MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
   }
 }
 
+void add_reader_attributes(MetadataFiles& files) {
+  json consolidated = json::parse(files.at(".zmetadata"));
+  json& documents = consolidated.at("metadata");
+  bool is_changed = false;
+  for (const auto& [key, array] : documents.items()) {
+    if (!key.ends_with("/.zarray")) continue;
+    const std::string attributes_key = key.substr(0, key.rfind('/')) + "/.zattrs";
+    json attributes = documents.at(attributes_key);
+    if (array.at("fill_value").is_number()) attributes[fill_value_attribute] = array.at("fill_value");
+    // A reader may compare in double precision.
+    for (const char* name : {fill_value_attribute, "missing_value"}) {
+      const json value = attributes.value(name, json());
+      if (array.at("dtype") == "<f4" && value.is_number() &&
+          std::fabs(value.get<double>()) <= std::numeric_limits<float>::max())
+        attributes[name] = static_cast<double>(value.get<float>());
+    }
+    if (attributes == documents.at(attributes_key)) continue;
+    if (files.contains(attributes_key)) files[attributes_key] = format_document(attributes);
+    documents.at(attributes_key) = std::move(attributes);
+    is_changed = true;
+  }
+  if (is_changed) files[".zmetadata"] = format_document(consolidated);
+}
+
 MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record) {
   try {
     if (!check_existence(path)) throw Error("it does not exist");

@@ -23,6 +23,7 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::size_t preferred_chunk_length = std::size_t{1} << 16;
 constexpr std::size_t preferred_max_chunk_count = 2048;
 constexpr std::size_t preferred_max_chunk_bytes = std::size_t{8} << 20;
+constexpr std::size_t max_chunk_growth = 16;
 
 std::size_t multiply_lengths(const std::vector<std::size_t>& lengths, std::size_t first_index = 0) {
   return std::accumulate(lengths.begin() + std::min(first_index, lengths.size()), lengths.end(), std::size_t{1},
@@ -30,7 +31,8 @@ std::size_t multiply_lengths(const std::vector<std::size_t>& lengths, std::size_
 }
 
 /// Returns the shape of chunks that are consecutive ranges of about `chunk_length` elements.
-std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std::size_t chunk_length) {
+std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std::size_t chunk_length,
+                                            bool is_bounded = false) {
   std::ranges::replace(shape, std::size_t{0}, std::size_t{1});
   bool has_several_blocks = false;
   for (std::size_t dimension = 0;; ++dimension) {
@@ -40,9 +42,10 @@ std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std:
       continue;
     }
     std::size_t row_count = std::clamp<std::size_t>(chunk_length / row_length, 1, shape[dimension]);
-    // Only the last chunk of the array may be short.
-    while (has_several_blocks && shape[dimension] % row_count != 0) ++row_count;
-    shape[dimension] = row_count;
+    // A short chunk at the end of each block is the last resort, so that the stores of Reprise 0.7.0 can be continued.
+    std::size_t divisor = row_count;
+    while (has_several_blocks && shape[dimension] % divisor != 0) ++divisor;
+    shape[dimension] = is_bounded && divisor * row_length > max_chunk_growth * chunk_length ? row_count : divisor;
     return shape;
   }
 }
@@ -138,10 +141,10 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
   return array;
 }
 
-void choose_chunk_bytes(Array& array, std::size_t byte_count) {
+void choose_chunk_bytes(Array& array, std::size_t byte_count, bool is_bounded) {
   const bool has_components = array.component_count != 1;
   array.chunk_shape = choose_chunk_shape({array.shape.begin(), array.shape.end() - (has_components ? 1 : 0)},
-                                         byte_count / (array.component_count * array.get_scalar_size()));
+                                         byte_count / (array.component_count * array.get_scalar_size()), is_bounded);
   if (has_components) array.chunk_shape.push_back(array.component_count);
 }
 

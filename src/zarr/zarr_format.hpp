@@ -111,7 +111,8 @@ using MetadataFiles = std::map<std::string, std::string>;
 /// and depend on nothing else, so that stores are equal under any partition.
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape);
 /// Gives an `array` of describe_array() chunks of about `byte_count` bytes.
-void choose_chunk_bytes(Array& array, std::size_t byte_count);
+/// Unless `is_bounded`, a chunk may be a whole level if no smaller row count divides it, as in Reprise 0.7.0.
+void choose_chunk_bytes(Array& array, std::size_t byte_count, bool is_bounded);
 /// Returns the index `record` of the leading dimension of `array`. Throws if it has no such dimension or index.
 Array select_record(Array array, std::int64_t record);
 /// Returns the bytes that mark a missing value in an `array` of describe_array(): its _FillValue, or else NaN if its
@@ -119,6 +120,9 @@ Array select_record(Array array, std::int64_t record);
 std::optional<std::string> find_missing_marker(const Array& array);
 /// An array with a `record` is described as the only record of its stored array.
 MetadataFiles format_metadata(Store store, bool should_convert_fill_values = true);
+/// Changes the results of format_metadata() so that libnetcdf masks what xarray masks. A launch has the unchanged
+/// files as its arguments, on which the digests of stored runs depend.
+void add_reader_attributes(MetadataFiles& files);
 /// Returns the files that parse_metadata() needs, also for a store of version 3 or a NetCDF file. With `record`, the
 /// result serves only to read that record.
 MetadataFiles read_metadata(const Path& path, std::optional<std::int64_t> record = std::nullopt);

@@ -98,6 +98,14 @@ def convert_fields(fields: Mapping[str, Field | StoredField], is_before_upgrade:
     return converted
 
 
+def convert_time(name: str, value: float) -> float:
+    """NumPy would convert a date or a duration to its count of nanoseconds."""
+    if not isinstance(value, (int, float)) and np.asarray(value).dtype.kind in "Mm":
+        raise TypeError(f"{name} is {value!r}, expected a number in the time units. Divide a duration by one of "
+                        'those, as by numpy.timedelta64(1, "s")')
+    return value
+
+
 def convert_stencil(stencil: str) -> int:
     if stencil not in STENCILS:
         raise ValueError(f"stencil is {stencil!r}, expected one of {STENCILS}")
@@ -256,13 +264,18 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
         `constants` are arrays without a time dimension, such as a mesh.
         """
-        self._append_fields(os.fsencode(path), convert_fields(fields), time, time_units, calendar, is_single_precision,
-                            convert_fields(constants or {}), convert_attributes(attributes))
+        self._append_fields(os.fsencode(path), convert_fields(fields), convert_time("time", time), time_units,
+                            calendar, is_single_precision, convert_fields(constants or {}),
+                            convert_attributes(attributes))
 
     def create_mean(self, name: str, tiles: Partition, component_count: int = 1) -> Field:
         """A field of sums in double precision, whose mean over time append_fields writes. See add_to_mean."""
         dtype: DTypeLike = float if component_count == 1 else f"({operator.index(component_count)},)f8"
         return self._create_mean(name, tiles, np.dtype(dtype))
+
+    def add_to_mean(self, mean: Field, field: Field, tiles: Partition, duration: float) -> None:
+        """Adds the values that `field` has had for `duration` to `mean`. Both were created with `tiles`."""
+        self._add_to_mean(mean, field, tiles, convert_time("duration", duration))
 
     def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
                     record: SupportsIndex | None = None) -> Attributes:
@@ -282,8 +295,8 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         `path` is a shell pattern of NetCDF files or Zarr stores. The fields were created with `tiles`, as was
         `indices`, which has each element's row-major index in a record.
         """
-        self._load_forcing(os.fsencode(path), convert_fields(fields), tiles, time, time_units, calendar or "",
-                           max_interval or 0, indices)
+        self._load_forcing(os.fsencode(path), convert_fields(fields), tiles, convert_time("time", time), time_units,
+                           calendar or "", convert_time("max_interval", max_interval or 0), indices)
 
     def describe_forcing(self, path: str | os.PathLike[str], variable: str, *, time_units: str = DEFAULT_TIME_UNITS,
                          calendar: str | None = None) -> ForcingDescription:
