@@ -17,6 +17,7 @@
 #include "cli/creation_notes.hpp"
 #include "cli/history_collector.hpp"
 #include "cli/host_list.hpp"
+#include "cli/recorded_membership.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/slurm.hpp"
@@ -59,13 +60,17 @@ std::uint64_t read_status_value(const Path& run_directory, const char* name) {
   return status.is_object() ? status.value(name, std::uint64_t{0}) : 0;
 }
 
+/// The machines that have answered lack the newest checkpoint, or a copy.
+struct MissingMachineError : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 struct Machine {
   std::string name;
   std::unique_ptr<CopySource> source;
   std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();
   bool is_skipped = false;
-  bool has_rank_zero = false;      ///< It sees the directory of the last rank 0.
-  bool may_get_rank_zero = false;  ///< It has node 0, or the last rank 0.
+  bool has_rank_zero = false;  ///< It sees the directory of the last rank 0.
 
   [[nodiscard]] Reply call(const CopyRequest& request) const {
     if (is_skipped && request.kind != CopyRequest::Kind::finish) return {};
@@ -100,8 +105,12 @@ class Collector {
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     std::vector<OutputRecord> records = read_records(manifest);
+    std::map<std::string, std::uint64_t> last_positions;  // By path.
+    for (const OutputRecord& record : records)
+      last_positions[record.path] = std::max(last_positions[record.path], record.position);
     if (!are_outputs_local_) erase_removed_outputs(records);
     for (OutputRecord& record : records) {
+      if (record.is_directory() && record.history_stamp.empty()) release.paths.push_back(base_directory / record.path);
       if (record.history_change.position == 0 && is_released(record)) continue;
       insert_packs(packs_, record.packs);
       if (!record.history_stamp.empty()) {
@@ -113,7 +122,6 @@ class Collector {
       for (const OutputLink& link : record.links)
         first_paths[link.path] = link.member_name.empty() ? Path(record.path) : Path(record.path) / link.member_name;
       if (!record.base_stamp.empty() && histories.has_base(record)) continue;
-      if (record.is_directory()) release.paths.push_back(base_directory / record.path);
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
@@ -126,7 +134,8 @@ class Collector {
     // A minority of the machines may not know the newest checkpoint.
     if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata) &&
         !has_stale_store(stores, base_directory)) {
-      if (has_uncollected_branch(manifest)) release.epoch = 0;  // Only the parts of the stores are removed.
+      // Only the parts of the stores are removed then.
+      if (has_uncollected_branch(manifest) || has_replaced_named_version(manifest, last_positions)) release.epoch = 0;
       call_all(release);
     }
     is_complete_ = true;
@@ -229,11 +238,11 @@ class Collector {
     return !is_final(record_->id.kind) || files::has_used_outputs(metadata.input_records);
   }
 
-  /// Whether the machine on which an extension of the run would load one of the collected `stores` has other content
+  /// Whether a machine on which an extension of the run may load one of the collected `stores` has other content
   /// at its path, which only the copies can replace.
   [[nodiscard]] bool has_stale_store(std::span<const OutputRecord> stores, const Path& base_directory) const {
     for (const Machine& machine : std::span(machines_).subspan(1)) {
-      if (!machine.may_get_rank_zero || machine.is_skipped) continue;
+      if (machine.is_skipped) continue;
       for (const OutputRecord& store : stores) {
         const std::string path = base_directory / store.path;
         const Reply reply = machine.call({.kind = CopyRequest::Kind::hash_store, .paths = {path}});
@@ -253,6 +262,25 @@ class Collector {
         return resume.abandons_task(std::max<std::uint64_t>(id.position, 2) - 2, id.origin_epoch);
       };
       if (!manifest.retained[index].output_segments.empty() && std::ranges::any_of(resumes_, is_abandoned)) return true;
+    }
+    return false;
+  }
+
+  /// Whether a named checkpoint has an earlier version of an output than the collected one at `last_positions`. Under
+  /// `local`, only its copies can give that version to the collection of a branch.
+  [[nodiscard]] bool has_replaced_named_version(const Manifest& manifest,
+                                                const std::map<std::string, std::uint64_t>& last_positions) const {
+    const auto is_replaced = [&](const OutputRecord& record) {
+      const auto last = last_positions.find(record.path);
+      return record.history_stamp.empty() && record.end_position == 0 && !is_released(record) &&
+             last != last_positions.end() && last->second > record.position;
+    };
+    for (std::size_t index = 0; index < manifest.retained.size() && are_outputs_local_; ++index) {
+      if (record_->retained.at(index).name.empty()) continue;
+      for (const OutputSegment& segment : manifest.retained[index].output_segments) {
+        if (std::ranges::any_of(decode<std::vector<OutputRecord>>(read_blob(segment.records)), is_replaced))
+          return true;
+      }
     }
     return false;
   }
@@ -355,9 +383,7 @@ class Collector {
       if (state_lists[index].empty()) continue;
       for (const StoredState& state : deserialize<std::vector<StoredState>>(state_lists[index])) {
         if (state.is_shared) continue;
-        const bool has_rank_zero = state.has_rank_zero && state.last_epoch >= record_->epoch;
-        machines_[index].has_rank_zero |= has_rank_zero;
-        machines_[index].may_get_rank_zero |= has_rank_zero || state.node == 0;
+        machines_[index].has_rank_zero |= state.has_rank_zero && state.last_epoch >= record_->epoch;
       }
     }
     run_id_ = run.run.run_id;
@@ -365,8 +391,13 @@ class Collector {
     // Without --hosts, this machine is the only one that is asked.
     has_node_majority_ = machines_.size() > 1 || run.is_shared || 2 * states.size() > run.run.node_count;
     const std::uint64_t task_count = read_status_value(run_directory_, "last_acknowledged_position");
-    if (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped)) {
-      throw std::runtime_error(fmt::format(
+    // A host that has left the run has an earlier epoch's checkpoint.
+    const auto membership = read_recorded_membership(run_directory_);
+    const bool has_later_epoch =
+        membership && membership->epoch > record_->epoch && membership->task_count != record_->id.task_count;
+    if (has_later_epoch ||
+        (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped))) {
+      throw MissingMachineError(fmt::format(
           "the machines that have answered know only the checkpoint at task {}, but the run has reached task {}",
           record_->id.task_count, task_count));
     }
@@ -396,8 +427,8 @@ class Collector {
         if (reply.is_success && matches_blocks(reply.data, request.blocks)) return std::move(reply.data);
       }
     }
-    throw std::runtime_error(fmt::format("no machine that answered has an intact copy of {}, which nodes {} held", name,
-                                         fmt::join(request.pack.holders, ", ")));
+    throw MissingMachineError(fmt::format("no machine that answered has an intact copy of {}, which nodes {} held",
+                                          name, fmt::join(request.pack.holders, ", ")));
   }
 
   [[nodiscard]] std::string read_blob(const Blob& blob) const {
@@ -498,11 +529,23 @@ std::set<std::string> list_remote_hosts(const CollectOptions& options) {
   return hosts;
 }
 
-void start_remote_agents(const CollectOptions& options, Duration timeout, std::vector<Machine>& machines) {
+/// Adds the hosts of the newest checkpoint, such as those of `reprise resize`. Returns whether one is new.
+bool add_recorded_hosts(const Path& run_directory, std::set<std::string>& hosts) {
+  const std::size_t count = hosts.size();
+  if (const auto membership = read_recorded_membership(run_directory)) {
+    for (const std::string& host : list_omitted_hosts(*membership, {}, run_directory)) {
+      if (!is_loopback_host(host)) hosts.insert(host);
+    }
+  }
+  return hosts.size() != count;
+}
+
+void start_remote_agents(const CollectOptions& options, const std::set<std::string>& hosts, Duration timeout,
+                         std::vector<Machine>& machines) {
   const std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "collect-agent", fs::current_path(),
                                          options.run_directory};
   const bool has_allocation = options.nodes.host_file.empty() && !list_allocated_hosts().empty();
-  for (const std::string& host : list_remote_hosts(options)) {
+  for (const std::string& host : hosts) {
     machines.push_back(
         {host, create_process_source(
                    has_allocation ? wrap_in_srun(host, command) : wrap_in_ssh(options.ssh_config_file, host, command),
@@ -539,7 +582,18 @@ int collect_outputs(const CollectOptions& options) {
         machines.push_back({format_address(layout.nodes[id]), create_network_source(layout, id, timeout)});
     }
   } else {
-    start_remote_agents(options, timeout, machines);
+    std::set<std::string> hosts = list_remote_hosts(options);
+    start_remote_agents(options, hosts, timeout, machines);
+    const Path working_directory = fs::current_path();
+    try {
+      Collector(std::exchange(machines, {}), location).collect_outputs();
+      return 0;
+    } catch (const MissingMachineError&) {
+      if (!add_recorded_hosts(location.run_directory, hosts)) throw;
+    }
+    fs::current_path(working_directory);
+    machines.push_back({"this machine", create_local_source(location)});
+    start_remote_agents(options, hosts, timeout, machines);
   }
   Collector(std::move(machines), location).collect_outputs();
   return 0;

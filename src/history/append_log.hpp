@@ -26,6 +26,9 @@ struct LogEntry {
   std::uint64_t epoch = 0;  ///< That has written the record or ended. 0 if it is unknown, and of an earlier command.
 };
 
+/// Within the directory that the file layer has for histories.
+inline constexpr const char* append_log_name = "log";
+
 /// A run's proof of which records it has written. It lies outside the stores, so that these equal the sequential run's.
 /// Each epoch has its own files, and a reader opens only those with the positions that it asks for. Failures of the
 /// disk are thrown as std::system_error, after which a call may be repeated. Not thread-safe.

@@ -394,14 +394,6 @@ void HistoryStore::copy_records(const HistoryStore& source, std::size_t first_in
   }
 }
 
-void HistoryStore::assign_records(const HistoryStore& source, const Path& staging_path) {
-  own_arrays_ = source.list_own_arrays();
-  std::size_t count = std::min(get_record_count(), source.get_record_count());
-  while (count != 0 && hash_record(count - 1) != source.hash_record(count - 1)) --count;
-  if (count != get_record_count()) remove_records(staging_path, count, true);
-  copy_records(source, count, staging_path);
-}
-
 bool HistoryStore::copy_later_records(const HistoryStore& source, const Path& staging_path) {
   if (!exists() || !source.exists()) return false;
   std::size_t first_index = 0;

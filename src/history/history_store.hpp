@@ -66,8 +66,6 @@ class HistoryStore {
   void copy_records(const HistoryStore& source, std::size_t first_index, const Path& staging_path);
   /// Appends the records that follow this store's last one in `source`. Returns false if `source` lacks that record.
   bool copy_later_records(const HistoryStore& source, const Path& staging_path);
-  /// Gives this store the records of `source`, whose own arrays it has.
-  void assign_records(const HistoryStore& source, const Path& staging_path);
 
   [[noreturn]] void throw_conflict(const std::string& cause) const;
 

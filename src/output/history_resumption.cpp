@@ -84,7 +84,7 @@ void HistoryPublisher::open_log(storage::ReplicatedStore& store) {
   const std::uint64_t epoch = context_.options.epoch;
   server_state_ = files::open_histories();
   const Path directory = files::has_server() ? Path(server_state_.directory) : context_.node_directory / "histories";
-  log_.emplace(disk, directory / "log", epoch);
+  log_.emplace(disk, directory / history::append_log_name, epoch);
   passed_log_.emplace(disk, directory / "passed", epoch);
   writer_context_.constants = &constants_.emplace(disk, directory / "constants");
   std::unique_lock lock(*monitor_);

@@ -9,6 +9,7 @@
 #include <deque>
 #include <mutex>
 
+#include "balancing/float_exception_mask.hpp"
 #include "checkpoint/format.hpp"
 #include "encoding/blosc_chunks.hpp"
 #include "encoding/cf_time.hpp"

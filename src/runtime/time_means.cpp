@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "balancing/float_exception_mask.hpp"
 #include "data/names.hpp"
 #include "runtime/store_layout.hpp"
 
@@ -21,7 +22,7 @@ std::uint32_t compute_order_key(double value) {
 /// The views are the sums, the values and perhaps the extremes: tiles, or interiors of one shape.
 template <class T>
 void add_weighted_values(const TaskContext& context) {
-  const FloatExceptionMask mask;
+  const FloatExceptionMask mask;  // A fill value may overflow.
   const auto duration = detail::load_value<double>(context.get_arguments().data());
   const std::size_t component_count = context.access_types[0].element.size / sizeof(double);
   auto* sums = static_cast<double*>(context.views[0].data);

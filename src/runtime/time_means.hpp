@@ -2,7 +2,6 @@
 // three are ordinary fields, so checkpoints and migrations need nothing else. See journal/means-and-missing-values.md.
 #pragma once
 
-#include <cfenv>
 #include <span>
 #include <vector>
 
@@ -19,17 +18,6 @@ struct SampleExtremes {
   void add_sample(double value);
   /// Exact for zero and for a `marker` outside the range of the other samples. It finds no other value.
   [[nodiscard]] bool has_sample(double marker) const;
-};
-
-/// While one exists, no floating-point operation of this thread traps or sets a flag. Fill values overflow.
-class FloatExceptionMask {
- public:
-  FloatExceptionMask() { std::feholdexcept(&environment_); }
-  FloatExceptionMask(const FloatExceptionMask&) = delete;
-  ~FloatExceptionMask() { std::fesetenv(&environment_); }
-
- private:
-  std::fenv_t environment_{};
 };
 
 /// Returns null unless `field` is live, and a result of create_mean().

@@ -23,6 +23,8 @@ using history::format_document;
 using nlohmann::json;
 
 constexpr const char* fill_value_attribute = "_FillValue";
+/// With `fill_value_attribute`, it tells a reformatted array of save_fields from that of another program.
+constexpr const char* writer_attribute = "reprise_writer";
 /// After an array's name, the entry of MetadataFiles with the result of find_undeclared_chunk_key().
 constexpr const char* undeclared_key_suffix = "/undeclared-chunk-key";
 /// Likewise, with the reason why the array's files cannot be read.
@@ -260,7 +262,8 @@ const char* identify_writer(const MetadataFiles& files, const std::string& name)
     return other_writer;
   if (has_own_layout) return own_writer;
   const json attributes = parse_object(files, name + "/.zattrs");
-  const bool is_other = !attributes.contains(dimensions_attribute) || attributes.contains(fill_value_attribute) ||
+  const bool is_other = !attributes.contains(dimensions_attribute) ||
+                        (attributes.contains(fill_value_attribute) && !attributes.contains(writer_attribute)) ||
                         parse_object(files, ".zattrs").contains("_NCProperties") || text == metadata.dump(4, ' ', true);
   return is_other ? other_writer : unknown_writer;
 }
@@ -401,6 +404,8 @@ void add_reader_attributes(MetadataFiles& files) {
     const std::string attributes_key = key.substr(0, key.rfind('/')) + "/.zattrs";
     json attributes = documents.at(attributes_key);
     if (array.at("fill_value").is_number()) attributes[fill_value_attribute] = array.at("fill_value");
+    if (array.at("fill_value").is_number() && array.at("compressor").is_null())
+      attributes[writer_attribute] = "save_fields";
     // A reader may compare in double precision.
     for (const char* name : {fill_value_attribute, "missing_value"}) {
       const json value = attributes.value(name, json());

@@ -118,6 +118,70 @@ class HistoryTest(unittest.TestCase):
         with self.assertRaisesRegex(reprise.Error, "was not created with the partition"):
             self.runtime.add_to_mean(mean, wind, self.runtime.create_partition(4, 1), 1)
 
+    def test_a_cell_that_is_missing_in_any_sample_is_missing_in_the_mean(self) -> None:
+        tiles = self.runtime.create_partition(3, 2)
+        largest = np.finfo(float).max
+        for index, (attribute, marker, dtype, is_single) in enumerate([
+                ("_FillValue", -9999.0, float, False), ("_FillValue", 0.0, float, True),
+                ("_FillValue", largest, float, False), ("_FillValue", 1e20, np.float32, False),
+                ("missing_value", 9.96921e36, float, True), ("missing_value", -999, np.float32, True)]):
+            with self.subTest(attribute=attribute, marker=marker):
+                level, mean = self.runtime.create_field("level", tiles, dtype), self.runtime.create_mean("mean", tiles)
+                fields = {"mean": reprise.StoredField(mean, attributes={attribute: marker})}
+                path = self.path.with_name(f"{index}.zarr")
+                for time, samples in enumerate([[[-1, marker, -1], [marker, marker, 2], [5, marker, 5]], [[1, 2, 3]]]):
+                    for sample in samples:
+                        level[:] = np.array(sample, dtype)
+                        self.runtime.add_to_mean(mean, level, tiles, 600)
+                    self.runtime.append_fields(path, fields, time, is_single_precision=is_single)
+                np.testing.assert_array_equal(xarray.open_zarr(path)["mean"], [[np.nan, np.nan, 2], [1, 2, 3]])
+
+    def test_a_store_carries_the_duration_and_the_missing_cells_of_a_mean(self) -> None:
+        state_path = self.path.with_name("state.zarr")
+        for is_hot_start, values in (False, np.where(CELLS == 7, -9999, CELLS)), (True, 5 * CELLS):
+            self.start_runtime()
+            mean = self.runtime.create_mean("mean", self.grid)
+            fields = {"mean": reprise.StoredField(mean, ("y", "x"), attributes={"_FillValue": -9999.0})}
+            if is_hot_start:
+                self.runtime.load_fields(state_path, fields)
+            self.runtime.write(self.height[self.box], values)
+            self.runtime.add_to_mean(mean, self.height, self.grid, 1 if is_hot_start else 3)
+            self.runtime.save_fields(state_path, fields)
+        self.runtime.append_fields(self.path, fields, time=4)
+        dataset = xarray.open_zarr(self.path, decode_times=False)
+        np.testing.assert_array_equal(dataset["mean"][0], np.where(CELLS == 7, np.nan, 2 * CELLS))
+        np.testing.assert_array_equal(dataset.time_bounds, [[0, 4]])
+
+    def test_sums_without_a_duration_are_loaded_only_if_they_are_zero(self) -> None:
+        mean = self.runtime.create_mean("mean", self.grid)
+        self.runtime.save_fields(self.path, {"mean": self.height})
+        self.runtime.load_fields(self.path, {"mean": mean})
+        self.runtime.write(self.height[self.box], CELLS)
+        self.runtime.save_fields(self.path, {"mean": self.height})
+        with self.assertRaisesRegex(reprise.Error, 'the sums of the mean "mean" without their duration'):
+            self.runtime.load_fields(self.path, {"mean": mean})
+
+    def test_a_level_with_a_prime_row_count_has_bounded_chunks(self) -> None:
+        shape = (2, 4099, 2100)
+        field = self.runtime.create_field("level", self.runtime.create_partition(np.prod(shape), 3))
+        values = np.arange(np.prod(shape), dtype=float)
+        field[:] = values
+        self.runtime.append_fields(self.path, {"level": reprise.StoredField(field, ("z", "y", "x"), shape)}, time=0)
+        level = xarray.open_zarr(self.path, chunks=None).level
+        self.assertLessEqual(8 * np.prod(level.encoding["chunks"]), 4 << 20)
+        np.testing.assert_array_equal(level.values.ravel(), values)
+        field[:] = 0
+        self.runtime.load_fields(self.path, {"level": reprise.StoredField(field, shape=shape)}, record=0)
+        np.testing.assert_array_equal(field[:], values)
+
+    def test_the_run_continues_after_xarray_has_added_a_variable(self) -> None:
+        self.append_records([0, 1], time_units="days since 2024-03-01 00:00")
+        dataset = xarray.open_zarr(self.path, chunks=None).load()
+        xarray.Dataset({"total": dataset.height.sum(("y", "x"))}).to_zarr(self.path, mode="a")
+        self.append_records([2], time_units="days since 2024-03-01 00:00")
+        self.assert_records([0, 1, 2])
+        np.testing.assert_array_equal(xarray.open_zarr(self.path).total, [CELLS.sum(), CELLS.sum() + 30, np.nan])
+
     def test_constants_are_stored_once_and_keep_their_precision(self):
         depth = self.runtime.create_field("depth", self.grid)
         self.runtime.write(depth[self.box], CELLS / 3)

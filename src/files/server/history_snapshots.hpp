@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,14 +27,16 @@ class HistorySnapshots {
 
   /// The journal's directory for histories.
   [[nodiscard]] Path get_directory() const;
-  /// Precedes a change of the store at `path` by the program at `position`. Throws Error.
-  void add_snapshot(const std::string& path, std::uint64_t position);
+  /// Precedes a change of `changed_path`, at or below the store at `path`, by the program at `position`. Throws Error.
+  void add_snapshot(const std::string& path, const std::string& changed_path, std::uint64_t position);
   /// The writer has begun a checkpoint at `position`.
   void add_checkpoint(std::uint64_t position) { checkpoint_position_ = position; }
   /// Returns the snapshots of the changes that follow `checkpoint`, earliest first.
   [[nodiscard]] std::vector<Snapshot> list_later_snapshots(CheckpointKey checkpoint) const;
-  /// Gives the path of `snapshot` its store back. Returns false if the real store has merely been changed, in which
-  /// case the later records of that one stay.
+  /// Throws Error if the path of `snapshot` has another run's history now.
+  void check_real_store(const Snapshot& snapshot) const;
+  /// Gives the path of `snapshot` its store back, and returns true. If the program has merely changed that store, this
+  /// restores the entries that it has changed. The later records and the user's additions then stay.
   bool restore_snapshot(const Snapshot& snapshot);
   /// Removes the real store at `path`, which a later part of the program has written.
   void remove_store(const std::string& path);
@@ -44,11 +47,17 @@ class HistorySnapshots {
   [[nodiscard]] std::vector<Snapshot> list_snapshots() const;
   [[nodiscard]] Path get_snapshot_directory(const std::string& path, CheckpointKey change) const;
   void write_snapshot(const std::string& path, CheckpointKey change);
+  /// It has an entry for each name in the store at `path` at or below which the program has ever made a change.
+  [[nodiscard]] Path get_change_directory(const std::string& path) const;
+  void restore_changed_entries(const Snapshot& snapshot, const Path& scratch_directory);
+  /// Keeps the real `path` in replaced-outputs/ if it comes from an earlier command.
+  void back_up_result(const std::string& path);
   /// Returns a hidden empty directory beside `path`.
   [[nodiscard]] Path create_scratch_directory(const std::string& path) const;
 
   FileView& view_;
   std::uint64_t checkpoint_position_ = 0;
+  std::set<Path> change_entries_;                                ///< Those that this process has created.
   std::map<std::string, std::vector<std::uint64_t>> positions_;  ///< Of this process's last two snapshots, by path.
 };
 

@@ -49,7 +49,7 @@ void HistoryStores::add_append(const std::string& path) {
 void HistoryStores::prepare_change(const std::string& path, std::uint64_t position) {
   for (std::string store = path; !store.empty(); store = get_parent_path(store)) {
     if (!is_history(store)) continue;
-    if (view_.get_role().is_writer()) snapshots_.add_snapshot(store, position);
+    if (view_.get_role().is_writer()) snapshots_.add_snapshot(store, path, position);
     change_positions_[store] = position;
     if (store == path) ended_versions_[store] = view_.get_overlay().find_entry(store)->version;
   }
@@ -111,10 +111,14 @@ void HistoryStores::restore_stores() try {
   requests_.clear();
   snapshots_.add_checkpoint(role.start_position);
   std::set<std::string> paths;
-  for (const auto& snapshot : snapshots_.list_later_snapshots({role.start_position, role.start_epoch})) {
+  auto snapshots = snapshots_.list_later_snapshots({role.start_position, role.start_epoch});
+  std::erase_if(snapshots, [&](const HistorySnapshots::Snapshot& snapshot) {
     const auto change = change_positions_.find(snapshot.path);
     const bool is_repeated = change != change_positions_.end() && change->second >= snapshot.change.position;
-    if (is_repeated || !paths.insert(snapshot.path).second) continue;
+    return is_repeated || !paths.insert(snapshot.path).second;
+  });
+  for (const HistorySnapshots::Snapshot& snapshot : snapshots) snapshots_.check_real_store(snapshot);
+  for (const HistorySnapshots::Snapshot& snapshot : snapshots) {
     if (view_.get_overlay().contains(snapshot.path) && !is_history(snapshot.path)) {
       // The store of the snapshot begins after the checkpoint. Without one, the program has prepared the path again.
       if (!role.is_executing) snapshots_.remove_store(snapshot.path);
