@@ -19,6 +19,9 @@ The thread samples a counter every 20 ms. If the program has not entered the run
 polls, until the next call. It sets the future of a requested checkpoint, but starts no checkpoint, stop or migration. It keeps a failure for the
 program's next call, and reports it to the agent after 2 s without one. The three patches are deleted.
 
+A first version let the thread report closed connections. A node that had called `exit(3)` then made the run kill rank 0 while that wrote its dump
+(core-early-exit-kills-slower-rank-0). Such a report now waits for the program's next call.
+
 Futures were the hard part. The program counts handles inline, so the runtime now tests a flag that changes only under the lock. File calls read
 a published position instead of the scheduler, or a program that polls a file would keep the thread out.
 

@@ -53,8 +53,11 @@ void EpochRuntime::stop_threads() {
 void EpochRuntime::wait_for_value(FutureState& future) {
   if (std::exchange(future.is_unverified, false)) future_router_.start_verification();
   if (load_monitor_) load_monitor_->record_wait(future.position);
-  block_until(
-      [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });
+  // The program may next change a file that the task has read, which restarts the run unless the task has finished.
+  block_until([&] {
+    return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified() &&
+           !get_executor().is_oldest_task_finishing();
+  });
 }
 
 void EpochRuntime::wait_for_identity() {

@@ -97,6 +97,13 @@ class EventLoop final : public ExecutionState {
   }
   std::optional<Round> find_current_round() override { return schedule_.find_current_round(); }
 
+  /// Whether the oldest pending operation is a task whose result is visible, and which is therefore about to finish.
+  bool is_oldest_task_finishing() {
+    if (scheduler_.is_drained() || scheduler_.is_running_fragments()) return false;
+    const Operation& oldest = scheduler_.get_operation(scheduler_.get_first_pending());
+    return oldest.plan->kind == OperationKind::task && runner_.has_delivered_result(oldest.position);
+  }
+
   Scheduler& get_scheduler() { return scheduler_; }
   RoundSchedule& get_schedule() { return schedule_; }
   /// Shorter tasks run in program order: ordering them would cost more than it gains.

@@ -41,6 +41,7 @@ class Executor {
   }
   void flush_before_return() { loop_.flush_before_return(); }
   void send_ready_messages() { loop_.send_ready_messages(); }
+  bool is_oldest_task_finishing() { return loop_.is_oldest_task_finishing(); }
   void serve_peers() { loop_.serve_peers(); }
   [[nodiscard]] bool has_ready_task() const { return scheduler_.has_work(); }
   void make_progress() { loop_.make_progress(); }

@@ -189,6 +189,7 @@ void OperationRunner::deliver_posted_results() {
       mailbox.has_results.store(false, std::memory_order_relaxed);
     }
     for (auto& [result, bytes] : delivered_results_) deliver_result(result, bytes);
+    delivered_positions_[&mailbox - mailboxes_.data()] = delivered_results_.back().first.key.position;
     delivered_results_.clear();
   }
 }

@@ -79,6 +79,10 @@ class OperationRunner {
   }
   /// Delivers what other workers have posted. An operation posts before it finishes.
   void deliver_posted_results();
+  /// Whether the latest result of some worker is that of the task at `position`, which may not have finished yet.
+  [[nodiscard]] bool has_delivered_result(std::uint64_t position) const {
+    return std::ranges::count(delivered_positions_, position) != 0;
+  }
 
  private:
   /// Bytes for a future if `future` is set, or else for the message `key` to node `destination`.
@@ -107,6 +111,7 @@ class OperationRunner {
   Messenger& messenger_;
   std::function<void()> notify_issuer_;
   std::vector<Mailbox> mailboxes_ = std::vector<Mailbox>(options_.worker_count);
+  std::vector<std::uint64_t> delivered_positions_ = std::vector(options_.worker_count, ~std::uint64_t{0});
   std::vector<std::pair<Result, std::string>> delivered_results_;  ///< Empty outside of deliver_posted_results().
 };
 

@@ -37,6 +37,7 @@ class Frontend : public Stream {
     try {
       if (service_failure) [[unlikely]]
         std::rethrow_exception(service_failure);
+      service_lock.run_deferred_calls();
       is_in_backend.store(true, std::memory_order_relaxed);
       const absl::Cleanup cleanup = [this] {
         is_in_backend.store(false, std::memory_order_relaxed);

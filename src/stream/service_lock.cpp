@@ -9,6 +9,8 @@
 namespace reprise {
 namespace {
 
+constinit thread_local ServiceLock* used_lock = nullptr;
+
 long call_membarrier(int command) { return syscall(SYS_membarrier, command, 0, 0); }
 
 /// Makes every running thread of this process execute a memory barrier.
@@ -33,11 +35,17 @@ void ServiceLock::use_if_abandoned(absl::FunctionRef<bool()> serve) {
   if (std::exchange(sampled_count_, count) != count || count % 2 != 0) return;
   is_claimed_.store(1);
   if (!has_membarrier_ || synchronize_threads()) {
+    used_lock = this;
     while (transition_count_.load() == count && serve()) {
     }
+    used_lock = nullptr;
   }
   is_claimed_.store(0);
   is_claimed_.notify_one();
+}
+
+void ServiceLock::defer_to_program(std::function<void()> function) {
+  used_lock != nullptr ? used_lock->deferred_calls_.push_back(std::move(function)) : function();
 }
 
 void ServiceLock::wait_for_handover() {

@@ -5,6 +5,8 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <utility>
+#include <vector>
 
 namespace reprise {
 
@@ -48,6 +50,14 @@ class ServiceLock {
   /// false or the program enters. `serve` must not throw.
   void use_if_abandoned(absl::FunctionRef<bool()> serve);
 
+  /// Calls `function` now, or, from inside `serve`, leaves it to run_deferred_calls().
+  static void defer_to_program(std::function<void()> function);
+  /// Needs a Guard.
+  void run_deferred_calls() {
+    if (deferred_calls_.empty()) [[likely]] return;
+    for (const auto& function : std::exchange(deferred_calls_, {})) function();
+  }
+
  private:
   [[gnu::cold]] void wait_for_handover();
 
@@ -58,6 +68,7 @@ class ServiceLock {
   std::uint64_t sampled_count_ = 1;
   int process_id_;
   std::function<void()> wake_;
+  std::vector<std::function<void()>> deferred_calls_;
 };
 
 }  // namespace reprise

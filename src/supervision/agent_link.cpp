@@ -11,6 +11,7 @@
 #include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
 #include "output/cluster_outputs.hpp"
+#include "stream/service_lock.hpp"
 #include "supervision/followed_checkpoint.hpp"
 
 namespace reprise {
@@ -166,7 +167,10 @@ std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig
   options.is_shared_memory_enabled = config.is_shared_memory_enabled;
   options.unreachable_timeout = config.peer_timeout;
   options.on_connection_lost = [link](std::uint32_t peer, std::string_view reason) {
-    link->send_message(UnreachablePeer{peer, reason == unreachable_timeout_reason, std::string(reason)});
+    const UnreachablePeer report{peer, reason == unreachable_timeout_reason, std::string(reason)};
+    if (report.is_timed_out) return link->send_message(report);
+    // The peer may have called exit(), and this program may be saving its last files before it does too.
+    ServiceLock::defer_to_program([link, report] { link->send_message(report); });
   };
   return create_transport(platform, create_transport_listener(platform, config.listen_address), std::move(options));
 }
