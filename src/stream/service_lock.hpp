@@ -54,7 +54,8 @@ class ServiceLock {
   static void defer_to_program(std::function<void()> function);
   /// Needs a Guard.
   void run_deferred_calls() {
-    if (deferred_calls_.empty()) [[likely]] return;
+    if (deferred_calls_.empty()) [[likely]]
+      return;
     for (const auto& function : std::exchange(deferred_calls_, {})) function();
   }
 

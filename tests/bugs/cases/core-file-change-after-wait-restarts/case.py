@@ -1,6 +1,6 @@
 """Bug: The run restarts with synchronous launches when `main` rewrites a file after it has waited for its only reader.
 
-Trigger: A worker posts the task's result, and then scatters a large subset, so the task is not finished when the wait returns.
+Trigger: A worker posts the task's result, and then scatters a large subset, so the wait returns before its end.
 Control: The subset is small.
 """
 
@@ -11,7 +11,8 @@ from harness.verdict import Verdict
 def check_restart(scenario: Scenario) -> Verdict:
     command = [scenario.build_program("model.cpp", "-O2"), 2 if scenario.is_control else 1 << 21]
     run = scenario.complete_run("--nodes 1 --workers 2", command, scenario.create_directory("work"))
-    return run.result == (0, "total 45\n") and "epoch" not in run.error, "total 45, and no restart", run.describe_result()
+    is_expected = run.result == (0, "total 45\n") and "epoch" not in run.error
+    return is_expected, "total 45, and no restart", run.describe_result()
 
 
 run_scenario(check_restart)
