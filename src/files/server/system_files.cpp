@@ -270,12 +270,14 @@ void copy_open_file(const Descriptor& source, const Descriptor& destination, con
         fmt::format("code outside tasks changes {}, which needs a copy of {} bytes, but {} has only {} free bytes",
                     path, attributes.size, directory, free_bytes));
   }
-  // The descriptor `destination` may be read-only or append, and its offset belongs to the program.
-  copy_range(source, 0, unknown_size, open_path(location, O_WRONLY | O_TRUNC), 0);
+  const std::string source_location = get_descriptor_path(source);
+  // The copy gets the mode first, which must not apply to another group.
   if (should_copy_rights) {
-    copy_extended_attributes(get_descriptor_path(source), location);
-    copy_access_rights(get_descriptor_path(source), location);
+    copy_extended_attributes(source_location, location);
+    copy_access_rights(source_location, location, S_IRUSR | S_IWUSR);
   }
+  fs::copy_file(source_location, location, fs::copy_options::overwrite_existing);
+  if (should_copy_rights) copy_access_rights(source_location, location);
   set_modification_time(location, attributes.modification_time);
 }
 
