@@ -1,6 +1,7 @@
 #include "files/server/directory_attributes.hpp"
 
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include "files/server/kept_directories.hpp"
@@ -8,6 +9,22 @@
 #include "platform/access_rights.hpp"
 
 namespace reprise::files {
+namespace {
+
+/// Gives the real directory `path` the rights of its `proxy`, and leaves it writable.
+void apply_proxy_rights(const std::string& proxy, const std::string& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+  const mode_t mode = read_attributes(proxy).mode | S_IRWXU;
+  // A proxy cannot have a group of which this user is no member.
+  if (geteuid() != 0 && status.st_gid != getegid() && group_member(status.st_gid) == 0) {
+    chmod(path.c_str(), mode);
+  } else {
+    copy_access_rights(proxy, path, mode);
+  }
+}
+
+}  // namespace
 
 std::uint64_t DirectoryAttributes::get_key(const std::string& path) const {
   const std::string name = view_.format_path(path + "/.");
@@ -84,7 +101,7 @@ void DirectoryAttributes::copy_real_rights(const FileState& directory, const std
 void DirectoryAttributes::copy_changed_rights(const std::string& path) {
   const std::string* proxy = private_files_.find_proxy(path);
   if (proxy != nullptr && (overlay_.contains(path) || changed_proxies_.contains(*proxy)))
-    copy_access_rights(*proxy, path, read_attributes(*proxy).mode | S_IRWXU);
+    apply_proxy_rights(*proxy, path);
 }
 
 void DirectoryAttributes::create_output_directories(const std::string& path) {
@@ -153,7 +170,7 @@ void DirectoryAttributes::make_writable() {
     if (path == proxy || (real.is_directory() && !is_owned(path))) continue;
     keep_mode(path);
     final_modes_[path] = read_attributes(proxy).mode;
-    if (!has_link_above(path)) copy_access_rights(proxy, path, read_attributes(proxy).mode | S_IRWXU);
+    if (!has_link_above(path)) apply_proxy_rights(proxy, path);
   }
   for (const auto& [path, mode] : final_modes_) {
     if (!has_link_above(path) && read_attributes(path).is_directory()) chmod(path.c_str(), mode | S_IRWXU);
@@ -175,7 +192,7 @@ void DirectoryAttributes::install_directory(const std::string& path) {
   }
   const std::string& proxy = get_proxy(view_.resolve_path(path, false, internal_access));
   real_files_.create_directory(path, S_IRWXU);
-  copy_access_rights(proxy, path, read_attributes(proxy).mode | S_IRWXU);
+  apply_proxy_rights(proxy, path);
   final_modes_[path] = read_attributes(proxy).mode;
 }
 

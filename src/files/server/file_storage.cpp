@@ -27,10 +27,11 @@ constexpr std::size_t max_removed_proxy_count = 4096;
 
 /// Gives `location` the group and the ACL of the original or output `file`, which `cp -p` passes on, and `mode`.
 void copy_version_rights(const FileState& file, const std::string& location, mode_t mode) {
-  for (const std::string& source : {file.location, file.path, file.first_path}) {
-    if (read_attributes(source).kind == FileKind::regular) return copy_access_rights(source, location, mode);
-  }
-  inherit_access_rights(get_parent_path(file.first_path), location, mode, 0);
+  const std::array sources{file.location, file.path, file.first_path};
+  const auto source = std::ranges::find_if(
+      sources, [](const std::string& path) { return read_attributes(path).kind == FileKind::regular; });
+  source != sources.end() ? copy_access_rights(*source, location, mode)
+                          : inherit_access_rights(get_parent_path(file.first_path), location, mode, 0);
   chmod(location.c_str(), mode);
 }
 
