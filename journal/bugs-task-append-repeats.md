@@ -15,7 +15,7 @@ A task that reads a file and then truncates or replaces it counts as appending (
 The first version missed every Fortran append after the first one of a process (access-fortran-append-repeats-after-checkpoint, found by a model acting as a tester), since only that `open` is deferred.
 Now the first write after any `open` without `O_TRUNC` or `O_APPEND` is reported, and its offset decides.
 
-A descriptor that stays open across tasks is reported at each task's first write (appends-kept-stream-repeats, appends-kept-stream-truncates). A new process opens it again, and with `"w"` would lose
+A descriptor that stays open across tasks is reported at each task's first write (appends-kept-stream-repeats, access-open-log-repeats-after-checkpoint, appends-kept-stream-truncates). A new process opens it again, and with `"w"` would lose
 the rows before the checkpoint, so that truncation stops the run too. A Fortran unit is reported when its buffer is written.
 
 **Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file.

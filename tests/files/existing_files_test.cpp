@@ -31,8 +31,11 @@ TEST_F(FilesTest, ACaseThatWasClonedByHardLinksMayReadAndReplaceItsFiles) {
 }
 
 TEST_F(FilesTest, TheLinksInRunDirectoriesDoNotStopAWrite) {
-  write_file(directory / "input", "1\n");
-  Arguments actions{"output:new", "sh:mv new restart; mv input old; cp old copy; mv copy moved", "checkpoint:"};
+  // The end of a run separates the links of the 256 smallest renamed files.
+  const std::string setup = "echo 1 > input; mkdir empty; cd empty; touch $(seq 256)";
+  run_shell(setup);
+  Arguments actions{"output:new", "sh:mv new restart; mv input old; cp old copy; mv copy moved; mv empty renamed",
+                    "checkpoint:"};
   get_output(actions);
   ASSERT_EQ(run_shell("stat -c %h old"), "2\n");
   const Arguments appends{"sh:for name in restart old moved; do echo 2 >> $name; done", "checkpoint:", crash};
@@ -40,7 +43,7 @@ TEST_F(FilesTest, TheLinksInRunDirectoriesDoNotStopAWrite) {
   get_output(appends);
   EXPECT_EQ(run_shell("cat old moved; tail -c 2 restart"), "1\n2\n1\n2\n2\n");
 
-  run_shell("rm *; echo 1 > input");
+  run_shell("rm -r *; " + setup);
   get_output(actions, {"--overwrite"});
   get_output(concatenate(actions, appends), {"--resume"});
   EXPECT_EQ(run_shell("cat old moved; tail -c 2 restart"), "1\n2\n1\n2\n2\n");
