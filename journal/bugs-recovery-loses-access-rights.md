@@ -21,6 +21,7 @@ installation now trusted the copy. A placeholder has the rights of its source. T
 
 If a group cannot be set, the copy's own group gets only the permissions of other users. If the node's disk has no ACLs, the mode is limited by the real directory's default ACL.
 
-**Cost.** About five system calls for each file that a node other than rank 0 creates, and one note for each reused path.
+**Cost.** About five system calls for each file that a node other than rank 0 creates, and one note for each reused path. On a heavily loaded machine, a Python `main` on two nodes created a file in
+1,407, 1,180 and 1,101 µs, against 689, 854 and 1,018 µs with 0.7.0 (5,000 files, alternating runs).
 
 **Not tried.** The ACLs of NFS 4, which are only copied between two files as an extended attribute.

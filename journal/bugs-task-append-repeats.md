@@ -18,6 +18,7 @@ Now the first write after any `open` without `O_TRUNC` or `O_APPEND` is reported
 A descriptor that stays open across tasks is reported at each task's first write (appends-kept-stream-repeats, access-open-log-repeats-after-checkpoint, appends-kept-stream-truncates). A new process opens it again, and with `"w"` would lose
 the rows before the checkpoint, so that truncation stops the run too. A Fortran unit is reported when its buffer is written.
 
-**Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file.
+**Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file. On a heavily loaded machine, a Python task that appends one row took 154, 125 and 121 µs,
+against 122, 119 and 106 µs with 0.7.0 (5,000 tasks, alternating runs).
 
 **What remains.** An update through one descriptor, as in a database, looks like a rewrite (appends-task-update-in-place-repeats). On separate disks, the rows of a lost machine stay there.
