@@ -68,6 +68,35 @@ json parse_attribute(const Attributes::mapped_type& attribute) {
   return parsed.is_discarded() ? value : parsed;
 }
 
+/// CF states the limits of packed integers in their type. Real ones are such numbers if MATLAB has written them, and
+/// unpacked values in NCEP's reanalysis. Returns the range of the integers, or nothing if both readings are plausible.
+std::optional<Range> interpret_real_limits(Range limits, const std::string& data_type, Packing packing,
+                                           const Attributes& attributes) {
+  const auto pack_range = [&](Range range) {
+    const auto [minimum, maximum] =
+        std::minmax({std::round((range.minimum - packing.add_offset) / packing.scale_factor),
+                     std::round((range.maximum - packing.add_offset) / packing.scale_factor)});
+    return Range{minimum, maximum};
+  };
+  const Range packed = pack_range(limits);
+  const double value_count = std::ldexp(1.0, 8 * static_cast<int>(get_scalar_size(data_type)));
+  const auto is_storable = [&](double limit) { return std::isinf(limit) || encode_scalar(data_type, limit); };
+  const auto is_remote = [&](double limit) { return std::isfinite(limit) && std::fabs(limit) > 2 * value_count; };
+  if (!is_storable(limits.minimum) || !is_storable(limits.maximum)) return packed;
+  if ((packed.minimum == limits.minimum && packed.maximum == limits.maximum) || is_remote(packed.minimum) ||
+      is_remote(packed.maximum) || attributes.contains("unpacked_valid_range") ||
+      (std::isfinite(limits.maximum - limits.minimum) && limits.maximum - limits.minimum >= value_count / 2))
+    return limits;
+  const json actual = attributes.contains("actual_range") ? parse_attribute(attributes.at("actual_range")) : json();
+  if (!actual.is_array() || actual.size() != 2 || !actual[0].is_number() || !actual[1].is_number()) return std::nullopt;
+  const Range used = pack_range({actual[0], actual[1]});
+  const auto covers_values = [&](Range range) {
+    return range.minimum <= used.minimum && used.maximum <= range.maximum;
+  };
+  if (covers_values(packed)) return packed;
+  return covers_values(limits) ? std::optional(limits) : std::nullopt;
+}
+
 template <class T>
 double load_number(const char* bytes, bool is_big_endian) {
   std::array<char, sizeof(T)> copy{};
@@ -135,9 +164,14 @@ Range parse_valid_range(std::string_view name, const std::string& data_type, con
     if (has_minimum) stated.minimum = convert_limit(limits.front());
     if (has_maximum) stated.maximum = convert_limit(limits.back());
     if (has_packed_integers && !limits.front().is_number_integer()) {
-      for (double* limit : {&stated.minimum, &stated.maximum})
-        *limit = std::round((*limit - packing.add_offset) / packing.scale_factor);
-      if (packing.scale_factor < 0) std::swap(stated.minimum, stated.maximum);
+      const std::optional<Range> stored = interpret_real_limits(stated, data_type, packing, attributes);
+      if (!stored) {
+        throw Error(
+            fmt::format("the {} of \"{}\" has real numbers, which may limit its packed or its unpacked values. "
+                        "Give it packed values of the variable's type, or remove it",
+                        attribute, name));
+      }
+      stated = *stored;
     }
     range = {std::fmax(range.minimum, stated.minimum), std::fmin(range.maximum, stated.maximum)};
     if (has_minimum && has_maximum) break;  // It takes precedence, as in netCDF4.

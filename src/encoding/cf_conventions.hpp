@@ -41,7 +41,7 @@ struct Packing {
 /// Throws unless decode_numbers() accepts the `data_type` and the packing of the variable `name`.
 Packing parse_packing(std::string_view name, const std::string& data_type, const Attributes& attributes);
 /// Interprets valid_range, valid_min and valid_max for the variable `name`, whose Encoding::decoded_type is
-/// `data_type`. Real limits of packed integers refer to the unpacked values.
+/// `data_type`. Throws for real limits of packed integers, unless it is evident whether they are packed.
 Range parse_valid_range(std::string_view name, const std::string& data_type, const Attributes& attributes);
 /// Unpacks the stored `scalars`, of `encoding.decoded_type`, into as many `numbers`. Missing values become NaN.
 void decode_numbers(std::string_view scalars, const Encoding& encoding, Packing packing, std::span<double> numbers);

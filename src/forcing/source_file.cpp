@@ -25,7 +25,7 @@ std::uint64_t compute_stamp(const struct stat& status) {
 }
 
 /// Returns the coordinate with the times at which the records of `array` are valid.
-const zarr::Array& find_time_coordinate(const zarr::Store& store, const zarr::Array& array) {
+const zarr::Array& find_time_coordinate(const Path& path, const zarr::Store& store, const zarr::Array& array) {
   const std::string dimension = array.dimensions.empty() ? "" : array.dimensions.front();
   const auto has_standard_name = [](const char* name) {
     return [name](const zarr::Array& other) { return other.get_text_attribute("standard_name") == name; };
@@ -43,7 +43,9 @@ const zarr::Array& find_time_coordinate(const zarr::Store& store, const zarr::Ar
   }
   if (!has_coordinate)
     throw Error(fmt::format("the leading dimension of \"{}\" has no coordinate, expected one of time", array.name));
-  if (std::ranges::none_of(store.arrays, has_standard_name("forecast_period"))) return *coordinate;
+  const auto period = std::ranges::find_if(store.arrays, has_standard_name("forecast_period"));
+  if (period == store.arrays.end() || std::ranges::none_of(read_coordinate_values(path, *period), std::identity()))
+    return *coordinate;
   throw Error(
       fmt::format(R"("{}" is the {} of "{}", and no coordinate with the standard_name "time" has one value for each )"
                   "record",
@@ -51,7 +53,7 @@ const zarr::Array& find_time_coordinate(const zarr::Store& store, const zarr::Ar
 }
 
 TimeAxis read_time_axis(const Path& path, const zarr::Store& store, const zarr::Array& array) {
-  const zarr::Array& coordinate = find_time_coordinate(store, array);
+  const zarr::Array& coordinate = find_time_coordinate(path, store, array);
   const std::string& name = coordinate.name;
   zarr::check_readable(coordinate);
   if (coordinate.shape != std::vector{array.shape.front()})

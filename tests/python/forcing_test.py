@@ -156,6 +156,21 @@ class ForcingTest(unittest.TestCase):
         self.write_file("b.zarr", [1, 3])
         np.testing.assert_array_equal(self.load_wind(1), CELLS + 1)
 
+    def test_real_limits_of_packed_integers_apply_only_where_their_meaning_is_evident(self) -> None:
+        def write_packed(**attributes: object) -> None:
+            stored = np.full((1, 5, 7), -20000, "i2")  # 2.5 when unpacked.
+            stored[0, 0, 0] = 32767
+            attributes.update(scale_factor=0.01, add_offset=202.5)
+            xarray.Dataset({"u10": (("time", "y", "x"), stored, attributes)},
+                           {"time": ("time", [0], {"units": UNITS})}).to_zarr(self.directory / "a.zarr", mode="w")
+
+        for attributes in ({"valid_range": [-32766.0, 32766.0]}, {"valid_max": 99.5}, {"valid_range": [-30000, 30000]},
+                           {"valid_range": [-125.0, 160.0], "actual_range": [-40.0, 50.0]}):
+            write_packed(**attributes)
+            np.testing.assert_allclose(self.load_wind(0)[0, :2], [np.nan, 2.5], err_msg=str(attributes))
+        write_packed(valid_range=[-125.0, 160.0])
+        self.assert_refused("may limit its packed or its unpacked values", 0)
+
     def test_a_longer_interval_is_a_gap_unless_it_repeats(self) -> None:
         self.write_file("a.zarr", [0, 1, 2, 3, 4, 5, 8, 11, 14])
         np.testing.assert_array_equal(self.load_wind(12.5), CELLS + (121 + 196) / 2)

@@ -65,6 +65,14 @@ END)script");
   EXPECT_EQ(output, "3 m/s km 10 11 12 13 14 15 16 0\n3 m/s km 10 11 12 13 14 15 16 0\ntime north east 1204.58\n");
 }
 
+TEST_F(ModelData, RandomSeriesEqualTheReferenceInAllLanguages) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+g++ -std=c++20 $source/tests/python/forcing_reader.cpp $(pkg-config --cflags --libs reprise) -o cpp-reader
+gfortran $source/tests/python/forcing_reader.f90 $(pkg-config --cflags --libs reprise-fortran) -o fortran-reader
+$python -B $source/tests/python/random_forcing.py 0 24 ./cpp-reader ./fortran-reader)script");
+  EXPECT_EQ(output, "24 series\n");
+}
+
 TEST_F(ModelData, CoastalInterpolatesAWindFieldAndWritesAHistory) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 cat > basin.14 <<'END'
