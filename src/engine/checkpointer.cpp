@@ -136,7 +136,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
     entries = merge_statistics_entries(std::move(entries), metadata->measurements.statistics);
     metadata->future_values = std::move(entries += metadata->future_values);
     if (stream_.context.identity) metadata->components = stream_.context.identity->get_known_components();
-    metadata->input_records = files::get_input_records();
+    metadata->input_records = files::get_input_records(metadata->stream.position);
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {

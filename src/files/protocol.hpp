@@ -101,9 +101,10 @@ enum class Operation : std::uint8_t {
   remove,
   rename,  ///< `flags` are those of renameat2(2).
   link,
-  symlink,        ///< The second path is the link's content.
-  declare_input,  ///< `flags` is 1 for accept_changed_input().
-  traverse_tree,  ///< Refused unless the path is direct.
+  symlink,         ///< The second path is the link's content.
+  declare_input,   ///< `flags` is 1 for accept_changed_input().
+  record_library,  ///< A process without a runtime has loaded it.
+  traverse_tree,   ///< Refused unless the path is direct.
   /// `value` is the point count of an index launch, or 0. `flags` is the PathDeclaration::Kind.
   /// Returns the absolute path if it has a symbolic link of the program, which may change before the task runs.
   declare_output,

@@ -342,12 +342,12 @@ void merge_input_records(std::string_view records) {
   if (!records.empty()) call_server({Operation::merge_records, {}, {create_memory_file(records).get()}});
 }
 
-const std::string& get_input_records() {
+const std::string& get_input_records(std::uint64_t position) {
   static std::uint64_t record_count = 0;
   static auto* const records = new std::string;  // A static Runtime saves its final checkpoint during exit().
   if (get_counters().record_count == record_count) return *records;
   record_count = get_counters().record_count;
-  return *records = read_bytes(call_server({Operation::get_all_records}).file);
+  return *records = read_bytes(call_server({Operation::get_all_records, {}, {}, 0, position}).file);
 }
 
 void finish_input_hashing() {

@@ -98,8 +98,8 @@ void start_execution();
 std::string take_new_input_records();
 /// For rank 0. Adds a result of take_new_input_records().
 void merge_input_records(std::string_view records);
-/// For rank 0. The records for the next checkpoint.
-const std::string& get_input_records();
+/// For rank 0. The records for the checkpoint at `position`. Call it once for each.
+const std::string& get_input_records(std::uint64_t position);
 /// Blocks for a few seconds at most, while large inputs are being hashed.
 void finish_input_hashing();
 

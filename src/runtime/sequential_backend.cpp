@@ -244,7 +244,7 @@ class SequentialBackend final : public Backend {
       future.append_entries(metadata.future_values, future.position);
     stream_.confirm_outputs(position);
     files::merge_input_records(files::take_new_input_records());
-    metadata.input_records = files::get_input_records();
+    metadata.input_records = files::get_input_records(metadata.stream.position);
     service.finish_checkpoint(encode_metadata(std::move(metadata)));
     checkpoint_position_ = position;
     if (!is_final(kind)) stream_.resume_program_timer();

@@ -59,6 +59,11 @@ std::string get_note_name(const Fingerprint& fingerprint) {
   return fmt::format("hash-{}-{:x}-{}", fingerprint.size, fingerprint.hash, fingerprint.modification_time);
 }
 
+/// Of the note that the file at `location`, in its present status, has the content of `fingerprint`.
+std::string get_status_note_name(const Fingerprint& fingerprint, const std::string& location) {
+  return fmt::format("{}-{}", get_note_name(fingerprint), read_change_time(location));
+}
+
 }  // namespace
 
 Fingerprint ContentHashes::compute_fingerprint(const FileState& file) {
@@ -73,13 +78,16 @@ std::string ContentHashes::find_difference(const FileState& file, const Fingerpr
   const Descriptor descriptor = open_path(file.location, O_RDONLY);
   require_unchanged(file, read_attributes(descriptor));
   if (file.size < expected.size || hash_samples(descriptor, expected.size) != expected.hash) return difference;
-  if (expected.size <= max_small_file_bytes || file.modification_time == expected.modification_time ||
-      expected.token != journal_.get_token() || !is_thorough) {
-    return "";
-  }
+  if (expected.size <= max_small_file_bytes || expected.token != journal_.get_token() || !is_thorough) return "";
   const auto hash = journal_.read_note(get_note_name(expected));
-  if (!hash) return "it was modified before the run had hashed all of it";
-  return hash_file_range(open_path(file.location, O_RDONLY).get(), 0, expected.size, 0) == hash ? "" : difference;
+  const bool has_same_time = file.modification_time == expected.modification_time;
+  if (!hash) return has_same_time ? "" : "it was modified before the run had hashed all of it";
+  // A tool may have restored the modification time, but not that of the status change.
+  const std::string status_note_name = get_status_note_name(expected, file.location);
+  if ((has_same_time && file.location != file.first_path) || journal_.read_note(status_note_name)) return "";
+  if (hash_file_range(open_path(file.location, O_RDONLY).get(), 0, expected.size, 0) != hash) return difference;
+  journal_.try_write_note(status_note_name, 1);
+  return "";
 }
 
 void ContentHashes::start_hashing(const std::string& location, const Fingerprint& fingerprint) {
@@ -107,6 +115,7 @@ void ContentHashes::wait_for_hashing() {
 std::uint64_t ContentHashes::record_hash(const std::string& location, const Fingerprint& fingerprint,
                                          const std::stop_token& stop) {
   if (const auto known_hash = journal_.read_note(get_note_name(fingerprint))) return *known_hash;
+  const std::string status_note_name = get_status_note_name(fingerprint, location);
   const Descriptor file = open_path(location, O_RDONLY);
   std::uint64_t hash = 0;
   for (std::uint64_t offset = 0; offset < fingerprint.size; offset += slice_bytes) {
@@ -114,8 +123,9 @@ std::uint64_t ContentHashes::record_hash(const std::string& location, const Fing
     if (offset > unthrottled_bytes) std::this_thread::sleep_for(slice_interval);
     hash = hash_file_range(file.get(), offset, std::min(slice_bytes, fingerprint.size - offset), hash);
   }
-  if (read_attributes(file).modification_time == fingerprint.modification_time)
-    journal_.try_write_note(get_note_name(fingerprint), hash);
+  if (read_attributes(file).modification_time != fingerprint.modification_time) return hash;
+  journal_.try_write_note(status_note_name, 1);
+  journal_.try_write_note(get_note_name(fingerprint), hash);
   return hash;
 }
 

@@ -19,7 +19,7 @@ struct Fingerprint {
 inline constexpr std::uint64_t max_small_file_bytes = std::uint64_t{8} << 20;
 
 /// Computes and compares fingerprints. The whole content of a large file is hashed in the background, and is read again
-/// only if its modification time changes.
+/// only if its status changes.
 class ContentHashes {
  public:
   explicit ContentHashes(VersionJournal& journal) : journal_(journal) {}

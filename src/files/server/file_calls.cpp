@@ -175,6 +175,23 @@ FileState FileCalls::resolve_path(const std::string& path, bool should_follow, c
   return file;
 }
 
+FileState FileCalls::hide_appended_data(FileState file, const Access& access) {
+  if (access.caller.scope != Scope::program || !view_.is_input(file)) return file;
+  const std::optional<Fingerprint> prefix = view_.get_records().find_read_prefix(file);
+  if (!prefix) return file;
+  const Descriptor content = open_location(file, O_RDONLY);
+  file.size = prefix->size;
+  file.modification_time = prefix->modification_time;
+  std::string& location = prefix_locations_[file.first_path];
+  if (location.empty()) {
+    location = editor_.get_private_files().allocate_location();
+    copy_range(content, 0, file.size, open_path(location, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR), 0);
+    set_attributes(location, file);
+  }
+  file.location = location;
+  return file;
+}
+
 FileState FileCalls::resolve_name(const std::string& path, const Access& access) {
   return resolve_path(remove_trailing_slashes(path), false, access);
 }
@@ -376,7 +393,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     case OpenRoute::lookup:
       return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
     case OpenRoute::read:
-      return open_for_reading(file, flags, access);
+      return open_for_reading(hide_appended_data(file, access), flags, access);
     case OpenRoute::deferred:
       return open_deferred(file, flags, access);
     case OpenRoute::program_write:
@@ -751,7 +768,8 @@ bool FileCalls::is_open_for_writing(const OpenFile& file) const {
 }
 
 FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
-  const FileState file = resolve_path(path, should_follow(flags), access);
+  FileState file = resolve_path(path, should_follow(flags), access);
+  if (!is_changing) file = hide_appended_data(std::move(file), access);
   record_lookup(view_, file, access);
   if (file.size == unknown_size) {
     throw Error(fmt::format("code outside tasks looks up the output {}, which only the machine of a former rank 0 has",
@@ -814,6 +832,13 @@ void FileCalls::refuse_static_program(const std::string& path, const std::string
                     "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
                     view_.format_path(path), direct_paths_variable));
   }
+}
+
+FileReply FileCalls::record_library(const std::string& path, const Access& access) {
+  const FileState file = view_.resolve_path(path, true, access);
+  if (file.source == FileSource::original && file.kind == FileKind::regular && !file.location.empty())
+    record_read(view_, file, access, InputUse::execution);
+  return {};
 }
 
 FileReply FileCalls::locate_file(const std::string& path, FileId kernel_id, int flags, const Access& access) {

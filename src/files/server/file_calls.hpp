@@ -43,6 +43,7 @@ class FileCalls {
   FileReply look_up_file(const std::string& path, int flags, bool is_changing, const Access& access);
   FileReply change_attributes(const std::string& path, int flags, mode_t mode, const Access& access);
   /// See Operation::locate for `flags`. `kernel_id` is the file to which the kernel resolves the caller's own path.
+  FileReply record_library(const std::string& path, const Access& access);
   FileReply locate_file(const std::string& path, FileId kernel_id, int flags, const Access& access);
   FileReply canonicalize_path(const std::string& path, const Access& access);
   FileReply list_directory(const std::string& path, int flags, const Access& access);
@@ -98,6 +99,8 @@ class FileCalls {
   const FileState* find_read_file(const std::string& descriptor_path);
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
   /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
+  /// See InputRecords::find_read_prefix(). The result is for reading only.
+  FileState hide_appended_data(FileState file, const Access& access);
   FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   /// The inode number that a look-up of the entry `name` of `directory` shows. It records and awaits nothing.
@@ -157,6 +160,7 @@ class FileCalls {
   std::map<FileId, VisibleTime> read_times_;  ///< Of the files that were opened for reading.
   std::map<FileId, FileState> read_files_;    ///< The originals and outputs that code outside tasks has opened.
   std::set<std::string> staged_mode_paths_;
+  std::map<std::string, std::string> prefix_locations_;  ///< Of hide_appended_data(), by the original's path.
 };
 
 }  // namespace reprise::files

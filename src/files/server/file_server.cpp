@@ -79,7 +79,8 @@ bool is_machine_failure(int error) {
 /// False for the issuing thread's declarations, which a jump repeats.
 bool uses_file(const RequestHeader& request) {
   if (request.operation == Operation::declare_input) return request.caller.position == max_position;
-  return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory;
+  return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory &&
+         request.operation != Operation::record_library;
 }
 
 bool has_other_mount_namespace(pid_t pid) {
@@ -139,6 +140,12 @@ bool share_memory(pid_t pid, pid_t other_pid) {
     return !file.path.starts_with("/memfd:reprise") && !file.path.starts_with("/dev/shm/sem.") &&
            std::ranges::any_of(other_files, is_same_file);
   });
+}
+
+std::set<FileId> list_open_ids(pid_t pid) {
+  std::set<FileId> ids;
+  for (const OpenFile& file : list_open_files(pid, pid)) ids.insert(file.id);
+  return ids;
 }
 
 std::string extend_inherited_variable(const char* name, const std::string& value) {
@@ -253,7 +260,9 @@ void FileServer::serve_requests() {
     perform_maintenance();
     // Only a fast-forward installs its copies.
     const bool needs_space = !role_.is_executing && editor_.get_private_files().has_copies();
-    timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
+    timeout = needs_space || copies_.has_published_prefixes() || records_.has_open_inputs()
+                  ? maintenance_interval_milliseconds
+                  : -1;
   }
 }
 
@@ -272,6 +281,7 @@ void FileServer::perform_maintenance() {
     repeated_epochs_.record_command();
     copies_.publish_original_sizes();
     const auto now = std::chrono::steady_clock::now();
+    if (records_.has_open_inputs()) records_.record_closures(std::bind_front(list_open_ids, program_pid_));
     if (kept_checkpoints.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
@@ -529,7 +539,8 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       records_.merge_records(read_peer_file(request.pid, request.directories[0]));
       return {};
     case Operation::get_all_records:
-      return {.descriptor = create_memory_file(records_.encode_known_records(copies_.update_prefixes()))};
+      return {.descriptor =
+                  create_memory_file(records_.encode_known_records(copies_.update_prefixes(), request.value))};
     case Operation::count_changes:
       return {.value = count_changes(request.pid)};
     case Operation::get_last_used_path:
@@ -871,6 +882,8 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
       return calls_.link_file(path, get_absolute_path(request, 1), flags, access);
     case Operation::symlink:
       return calls_.make_symlink(path, request.paths[1], access);
+    case Operation::record_library:
+      return calls_.record_library(path, access);
     case Operation::traverse_tree:
       return calls_.traverse_tree(path, access);
     case Operation::declare_input:

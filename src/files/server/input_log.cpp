@@ -10,46 +10,113 @@
 #include <filesystem>
 #include <fstream>
 
+#include "files/server/system_files.hpp"
+
 namespace reprise::files {
 
 namespace fs = std::filesystem;
 
-void InputLog::open_file() {
-  if (std::exchange(file_epoch_, role_.epoch) == role_.epoch || options_.directory.empty()) return;
-  std::error_code ignored;
-  fs::create_directories(options_.directory, ignored);
-  file_ = Descriptor(
-      open(fmt::format("{}/{}", options_.directory, role_.epoch).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  file_size_ = lseek(file_.get(), 0, SEEK_END);
+/// Tasks list a directory in nearly the order of their positions.
+constexpr std::size_t max_listing_position_count = 4096;
+constexpr off_t reserve_bytes = off_t{128} << 10;
+
+void InputLog::start_epoch() {
+  if (std::exchange(file_epoch_, role_.epoch) == role_.epoch) return;
+  file_ = Descriptor();
   lookups_.clear();
   polled_paths_.clear();
   links_.clear();
-  last_listings_.clear();
+  listings_.clear();
+  own_histories_.clear();
+  load_directory(options_.directory, role_.epoch, own_histories_);
+}
+
+void InputLog::open_file() {
+  fs::create_directories(options_.directory);
+  const std::string path = fmt::format("{}/{}", options_.directory, role_.epoch);
+  file_ = Descriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
+  file_size_ = reserved_size_ = lseek(file_.get(), 0, SEEK_END);
 }
 
 off_t InputLog::write_entry(EntryType type, const Numbers& numbers, const std::string& path, const std::string& text,
-                            std::optional<off_t> offset) {
+                            std::optional<off_t> offset) try {
+  if (options_.directory.empty()) return 0;
+  if (file_.get() < 0) open_file();
   const std::string entry =
       fmt::format("{} {:016x} {}{}{}{}", static_cast<char>(type), fmt::join(numbers, " "), path, '\0', text, '\0');
-  if (!offset) offset = std::exchange(file_size_, file_size_ + std::ssize(entry));
-  if (pwrite(file_.get(), entry.data(), entry.size(), *offset) != std::ssize(entry)) file_ = Descriptor();
+  if (!offset) offset = file_size_;
+  // With this space, the run outlasts a disk that is full for a while.
+  if (file_size_ + reserve_bytes / 2 > reserved_size_ &&
+      fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, file_size_, reserve_bytes) == 0)
+    reserved_size_ = file_size_ + reserve_bytes;
+  for (std::size_t size = 0; size != entry.size();) {
+    size += check_system_call(
+        pwrite(file_.get(), &entry[size], entry.size() - size, *offset + static_cast<off_t>(size)), "write");
+  }
+  file_size_ = std::max<off_t>(file_size_, *offset + std::ssize(entry));
   return *offset;
+} catch (const std::system_error& error) {
+  throw_disk_error(error.code().value(),
+                   fmt::format("cannot record the use of {} in {}: {}", shorten_path(path, working_directory_),
+                               options_.directory, error.code().message()));
+}
+
+const InputLog::History& InputLog::get_own_history(const std::string& path) const {
+  static const History empty_history;
+  const auto history = own_histories_.find(path);
+  return history != own_histories_.end() ? history->second : empty_history;
 }
 
 void InputLog::add_read(const std::string& path, const Fingerprint& fingerprint) {
-  open_file();
+  start_epoch();
+  if (get_own_history(path).fingerprint) return;
   const auto time = static_cast<std::uint64_t>(fingerprint.modification_time);
   write_entry(EntryType::read, {fingerprint.size, fingerprint.hash, time, fingerprint.token}, path);
 }
 
+void InputLog::add_closure(const std::string& path) {
+  start_epoch();
+  if (closed_paths_.try_emplace(path, false).second && !get_own_history(path).is_closed)
+    write_entry(EntryType::closure, {}, path);
+}
+
+void InputLog::add_opening(const std::string& path) {
+  // A fast-forward repeats the openings before the closure.
+  if (!role_.is_executing || (!closed_paths_.contains(path) && !get_history(path).is_closed)) return;
+  start_epoch();
+  if (!std::exchange(closed_paths_[path], true) && !get_own_history(path).is_reopened)
+    write_entry(EntryType::reopening, {}, path);
+}
+
+std::optional<Fingerprint> InputLog::find_closed_read(const std::string& path) {
+  if (read_change_time(path) <= options_.start_time) return std::nullopt;
+  // A follower may start during the epoch that has closed the file.
+  if (role_.is_follower && !follower_histories_) {
+    follower_histories_.emplace();
+    for (const std::string& directory : options_.readable_directories)
+      load_directory(directory, max_position, *follower_histories_);
+  }
+  const History& history = role_.is_follower ? (*follower_histories_)[path] : get_history(path);
+  return history.is_closed && !history.is_reopened ? history.fingerprint : std::nullopt;
+}
+
 void InputLog::write_lookup(const std::string& path, bool exists) {
   auto& [positions, repeat_count, offset] = lookups_[path][exists];
+  // A repeat of look-ups that always had this result adds nothing, unless it ends a wait.
+  const std::array<Interval, 2>& logged = get_own_history(path).lookups;
+  const Lookup& opposite = lookups_[path][!exists];
+  const bool has_one_result = logged[!exists].first == max_position && opposite.repeat_count == 0;
+  if (!offset && has_one_result && logged[exists].contains(positions.first) &&
+      logged[exists].contains(positions.last) &&
+      (positions.last != logged[exists].last || !positions.is_wait || logged[exists].is_wait))
+    return;
   offset =
       write_entry(EntryType::lookup, {exists, positions.first, positions.last, positions.is_wait}, path, "", offset);
+  if (opposite.repeat_count != 0 && !opposite.offset) write_lookup(path, !exists);
 }
 
 std::uint64_t InputLog::add_lookup(const std::string& path, bool exists, const Caller& caller) {
-  open_file();
+  start_epoch();
   auto& [positions, repeat_count, offset] = lookups_[path][exists];
   const bool is_task = caller.scope == Scope::task;
   if (!positions.contains(caller.position)) {
@@ -79,37 +146,43 @@ void InputLog::record_release(std::uint64_t end_position) {
 }
 
 void InputLog::add_link(const std::string& path, const std::string& target) {
-  open_file();
-  if (links_.insert(path).second) write_entry(EntryType::link, {}, path, target);
+  start_epoch();
+  if (links_.insert(path).second && get_own_history(path).link_target != target)
+    write_entry(EntryType::link, {}, path, target);
 }
 
 void InputLog::add_listing(const std::string& directory, std::uint64_t position, const Names& names) {
-  open_file();
-  const auto [last, is_first] = last_listings_.try_emplace(directory);
-  const bool has_names = std::exchange(last->second, names) != names || is_first;
-  write_entry(EntryType::listing, {position, has_names}, directory,
+  start_epoch();
+  Listings& listings = listings_[directory];
+  const std::uint64_t index = listings.counts[position]++;
+  if (listings.counts.size() > max_listing_position_count) listings.counts.erase(listings.counts.begin());
+  const auto& logged = get_own_history(directory).listings;
+  if (const auto first_run = logged.find(position); first_run != logged.end() && index < first_run->second.size())
+    return;
+  const bool has_names = std::exchange(listings.last_names, names) != names;
+  write_entry(EntryType::listing, {position, has_names, index}, directory,
               has_names ? fmt::to_string(fmt::join(names, "/")) : "");
 }
 
 void InputLog::add_change(const std::string& path) {
   if (!role_.is_executing) return;
-  open_file();
-  if (lookups_.erase(path) != 0 || histories_.contains(path) || last_listings_.contains(get_parent_path(path)))
+  start_epoch();
+  if ((lookups_.erase(path) != 0 || histories_.contains(path) || listings_.contains(get_parent_path(path))) &&
+      !get_own_history(path).is_changed_by_run)
     write_entry(EntryType::change, {}, path);
 }
 
-void InputLog::load_entries(const std::string& log_path) {
+void InputLog::load_entries(const std::string& log_path, Histories& histories) {
   std::ifstream stream(log_path);
   char type = 0;
   Numbers numbers{};
   std::string path;
   std::string text;
   std::map<std::string, std::shared_ptr<const Names>> last_listings;
-  std::map<std::pair<std::string, std::uint64_t>, std::size_t> listing_counts;
   std::map<std::string, bool> first_results;
   while (stream >> type >> std::hex >> numbers[0] >> numbers[1] >> numbers[2] >> numbers[3] &&
          std::getline(stream.ignore(), path, '\0') && std::getline(stream, text, '\0').good()) {
-    History& history = histories_[path];
+    History& history = histories[path];
     switch (static_cast<EntryType>(type)) {
       case EntryType::read:
         if (!history.fingerprint)
@@ -131,25 +204,35 @@ void InputLog::load_entries(const std::string& log_path) {
         auto& names = last_listings[path];
         if (numbers[1] != 0 || !names) names = std::make_shared<Names>(absl::StrSplit(text, '/', absl::SkipEmpty()));
         // The logs of other nodes and epochs have the same listings, or the first of them.
-        if (auto& listings = history.listings[numbers[0]]; ++listing_counts[{path, numbers[0]}] > listings.size())
-          listings.push_back(names);
+        if (auto& listings = history.listings[numbers[0]]; numbers[2] >= listings.size()) listings.push_back(names);
         break;
       }
+      case EntryType::closure:
+        history.is_closed = true;
+        break;
+      case EntryType::reopening:
+        history.is_reopened = true;
+        break;
       case EntryType::change:
         history.is_changed_by_run = true;
     }
   }
 }
 
-std::map<std::string, InputLog::History>& InputLog::get_histories() {
+void InputLog::load_directory(const std::string& directory, std::uint64_t end_epoch, Histories& histories) {
+  std::set<std::uint64_t> epochs;  // A later one omits the entries of the earlier ones.
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
+    epochs.insert(std::strtoull(entry->path().filename().c_str(), nullptr, 10));
+  for (const std::uint64_t epoch : epochs) {
+    if (epoch < end_epoch) load_entries(fmt::format("{}/{}", directory, epoch), histories);
+  }
+}
+
+InputLog::Histories& InputLog::get_histories() {
   if (std::exchange(end_epoch_, role_.epoch) == role_.epoch) return histories_;
   histories_.clear();
-  for (const std::string& directory : options_.readable_directories) {
-    std::error_code error;
-    for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-      if (std::strtoull(entry->path().filename().c_str(), nullptr, 10) < end_epoch_) load_entries(entry->path());
-    }
-  }
+  for (const std::string& directory : options_.readable_directories) load_directory(directory, role_.epoch, histories_);
   return histories_;
 }
 
@@ -196,6 +279,8 @@ std::int64_t InputLog::share_start_time() {
   journal_.write_note(name, options_.start_time);
   return start_time_ = std::min<std::uint64_t>(options_.start_time, journal_.read_note(name).value_or(max_position));
 }
+
+std::int64_t InputLog::get_settled_time() { return std::max(share_start_time(), settled_time_); }
 
 bool InputLog::is_excluded(const std::string& path) {
   return !path.empty() && (has_mark(Mark::excluded, path) || is_excluded(get_parent_path(path)));

@@ -16,7 +16,8 @@ namespace reprise::files {
 inline constexpr std::uint64_t min_poll_count = 3;
 
 /// What the epochs of one invocation have seen of their inputs. A recovery repeats code whose lines are already
-/// printed, and whose inputs no checkpoint has yet. The log is not synced, and ends at the first error of its disk.
+/// printed, and whose inputs no checkpoint has yet. An epoch logs only what its node has not logged before. The log
+/// is not synced, and a failed write throws Error.
 class InputLog {
  public:
   using Names = std::set<std::string>;
@@ -59,7 +60,10 @@ class InputLog {
     std::string link_target;
     std::map<std::uint64_t, std::vector<std::shared_ptr<const Names>>> listings;  ///< By position, in their order.
     bool is_changed_by_run = false;
+    bool is_closed = false;    ///< See add_closure().
+    bool is_reopened = false;  ///< After that.
   };
+  using Histories = std::map<std::string, History>;  ///< By path.
 
   InputLog(Options options, const ViewRole& role, VersionJournal& journal, std::string working_directory)
       : options_(std::move(options)),
@@ -68,6 +72,12 @@ class InputLog {
         working_directory_(std::move(working_directory)) {}
 
   void add_read(const std::string& path, const Fingerprint& fingerprint);
+  /// The program has closed the input `path` before any change to it.
+  void add_closure(const std::string& path);
+  /// The program opens the input `path`.
+  void add_opening(const std::string& path);
+  /// If `path` has changed since the start, returns the content that the program had read when it last closed it.
+  std::optional<Fingerprint> find_closed_read(const std::string& path);
   /// Returns how often this epoch has had that result at the caller's position, or 0 if it has had it at a later one.
   std::uint64_t add_lookup(const std::string& path, bool exists, const Caller& caller);
   /// Whether record_release() may end a wait: one look-up of a task, or several of the program.
@@ -83,18 +93,33 @@ class InputLog {
   bool has_mark(Mark mark, const std::string& path);
   /// Whether `path` or a directory above it has Mark::excluded.
   bool is_excluded(const std::string& path);
-  /// By path.
-  std::map<std::string, History>& get_histories();
+  Histories& get_histories();
   /// Returns an empty History for a path that no earlier epoch has used.
   const History& get_history(const std::string& path);
   /// Adds `names` to the journal. Returns all that the tasks of the nodes that share it have listed in `directory`.
   const Names& merge_task_listing(const std::string& directory, const Names& names);
   /// Returns the start time of the first agent that has called this and shares the journal, unless this one is earlier.
   std::int64_t share_start_time();
+  /// Every run of a task after the checkpoint has seen the changes up to this time. It is at least the start time.
+  std::int64_t get_settled_time();
+  /// The tasks before it had finished before any task after the checkpoint started.
+  [[nodiscard]] std::uint64_t get_settled_position() const { return settled_position_; }
+  void set_settled_point(std::int64_t time, std::uint64_t position) {
+    settled_time_ = time;
+    settled_position_ = position;
+  }
   [[nodiscard]] const Options& get_options() const { return options_; }
 
  private:
-  enum class EntryType : char { read = 'r', lookup = 'u', link = 'k', listing = 'l', change = 'c' };
+  enum class EntryType : char {
+    read = 'r',
+    lookup = 'u',
+    link = 'k',
+    listing = 'l',
+    change = 'c',
+    closure = 's',
+    reopening = 'o'
+  };
   /// An entry's numbers have a fixed width, so that a repeated look-up can overwrite its entry.
   using Numbers = std::array<std::uint64_t, 4>;
   struct Lookup {
@@ -103,14 +128,22 @@ class InputLog {
     std::optional<off_t> offset;
   };
 
+  struct Listings {
+    std::optional<Names> last_names;                ///< In this epoch's file.
+    std::map<std::uint64_t, std::uint64_t> counts;  ///< By position.
+  };
+
   [[nodiscard]] std::string get_note_name(Mark mark, const std::string& path) const;
-  /// Starts the file of this epoch, unless that is open.
+  /// Has no effect unless the epoch has changed.
+  void start_epoch();
   void open_file();
+  [[nodiscard]] const History& get_own_history(const std::string& path) const;
   /// Returns the offset of the entry, which by default is appended.
   off_t write_entry(EntryType type, const Numbers& numbers, const std::string& path, const std::string& text = "",
                     std::optional<off_t> offset = std::nullopt);
   void write_lookup(const std::string& path, bool exists);
-  void load_entries(const std::string& log_path);
+  static void load_entries(const std::string& log_path, Histories& histories);
+  static void load_directory(const std::string& directory, std::uint64_t end_epoch, Histories& histories);
 
   const Options options_;
   const ViewRole& role_;
@@ -119,15 +152,22 @@ class InputLog {
   Descriptor file_;
   std::uint64_t file_epoch_ = 0;
   off_t file_size_ = 0;
+  off_t reserved_size_ = 0;
+  Histories own_histories_;  ///< From the earlier files of this node.
   // What that file has, by path.
   std::map<std::string, std::array<Lookup, 2>> lookups_;
   std::set<std::pair<std::string, bool>> polled_paths_;  ///< With whether the file exists.
   std::set<std::string> links_;
-  std::map<std::string, Names> last_listings_;
+  std::map<std::string, Listings> listings_;
+
+  std::map<std::string, bool> closed_paths_;  ///< By this process, with whether it has opened them again.
 
   std::map<std::string, std::pair<Names, std::size_t>> task_listings_;  ///< Each with the number of its notes.
   std::int64_t start_time_ = 0;
-  std::map<std::string, History> histories_;
+  std::int64_t settled_time_ = 0;
+  std::uint64_t settled_position_ = 0;
+  std::optional<Histories> follower_histories_;  ///< With the running epoch.
+  Histories histories_;
   std::uint64_t end_epoch_ = 0;  ///< `histories_` covers the epochs before this one.
 };
 

@@ -23,10 +23,15 @@ constexpr const char* output_use_key = "./";
 constexpr const char* resumes_key = "../";
 constexpr const char* start_time_key = "./.";
 constexpr const char* parts_key = "../.";
+constexpr const char* settled_point_key = "./..";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
 constexpr std::size_t max_former_directory_count = 16;
+/// A descriptor needs some time to reach the program, and a set-up may open a file several times.
+constexpr std::chrono::seconds min_closure_interval(1);
+/// A program may keep an input open for the whole run.
+constexpr std::chrono::seconds max_closure_interval(32);
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -91,6 +96,11 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
   const std::uint64_t position = caller.position;
   if (file.first_path == executable_path_ && use == InputUse::execution) return;
   const bool is_declared = use == InputUse::declaration;
+  if (caller.scope == Scope::program && use == InputUse::read) {
+    log_.add_opening(file.first_path);
+    if (open_paths_.insert_or_assign(file.first_path, std::chrono::steady_clock::now()).second)
+      closure_interval_ = min_closure_interval;
+  }
   InputRecord& previous = own_records_[file.first_path];
   previous.is_only_executed = use == InputUse::execution && (previous.is_only_executed || !previous.is_read());
   InputRecord record = previous;
@@ -118,6 +128,36 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
     // Rank 0 learns of a task's input only at the next checkpoint.
     hashes_.start_hashing_once(file.location, record.fingerprint, role_.epoch);
   }
+}
+
+void InputRecords::record_closures(const std::function<std::set<FileId>()>& list_open_ids) {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - last_closure_time_ < closure_interval_) return;
+  last_closure_time_ = now;
+  closure_interval_ = std::min(2 * closure_interval_, max_closure_interval);
+  const std::set<FileId> open_ids = list_open_ids();
+  std::erase_if(open_paths_, [&](const auto& entry) {
+    const auto& [path, open_time] = entry;
+    if (now - open_time < min_closure_interval) {
+      closure_interval_ = min_closure_interval;
+      return false;
+    }
+    const auto record = own_records_.find(path);
+    if (record == own_records_.end() || !record->second.is_read()) return true;
+    if (open_ids.contains(read_file_id(path))) return false;
+    const FileAttributes file = read_attributes(path);
+    const Fingerprint& fingerprint = record->second.fingerprint;
+    if (file.size == fingerprint.size && file.modification_time == fingerprint.modification_time)
+      log_.add_closure(path);
+    return true;
+  });
+}
+
+std::optional<Fingerprint> InputRecords::find_read_prefix(const FileState& file) {
+  if (role_.is_executing || file.kind != FileKind::regular || file.location != file.first_path) return std::nullopt;
+  const std::optional<Fingerprint> prefix = log_.find_closed_read(file.first_path);
+  return prefix && file.size > prefix->size && hashes_.find_difference(file, *prefix, true).empty() ? prefix
+                                                                                                    : std::nullopt;
 }
 
 void InputRecords::record_part(InputPart part, const std::string& file_path) {
@@ -261,11 +301,16 @@ void InputRecords::verify_logged_read(const std::string& path, const InputRecord
 void InputRecords::verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known,
                                       bool may_have_grown) {
   const bool is_same_file_system = known.fingerprint.token == record.fingerprint.token;
-  if (has_equal_content(record.fingerprint, known.fingerprint) &&
-      (!is_same_file_system || record.fingerprint.modification_time == known.fingerprint.modification_time)) {
+  const bool has_same_time = record.fingerprint.modification_time == known.fingerprint.modification_time;
+  const bool has_same_samples = has_equal_content(record.fingerprint, known.fingerprint);
+  if (has_same_samples && (!is_same_file_system || (has_same_time && known.fingerprint.size <= max_small_file_bytes)))
     return;
-  }
   FileState file = find_original_(get_target(path));
+  // Its time was equal when this process read it, so only a change of its status calls for a comparison.
+  if (has_same_samples && has_same_time &&
+      (file.location != file.first_path || file.size != record.fingerprint.size ||
+       file.modification_time != record.fingerprint.modification_time))
+    return;
   file.first_path = path;  // For the message.
   verify_content(file, known, may_have_grown);
   if (!has_equal_content(record.fingerprint, known.fingerprint)) refuse_input(path, known, "its content differs");
@@ -318,6 +363,9 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   is_resume_ = is_resume;
   resumes_ = decode_resumes(document);
   if (is_resume) resumes_.push_back({position, role_.start_epoch, role_.epoch, is_legacy_branch});
+  const auto [settled_time, settled_position] = document.value(settled_point_key, SettledPoint{});
+  log_.set_settled_point(settled_time, settled_position);
+  previous_checkpoint_ = {settled_time, settled_position};
   parts_.expect_parts(document.value(parts_key, ""), position, is_resume);
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -454,10 +502,15 @@ const WriterRecords::Listing* InputRecords::find_listing(std::uint64_t key) cons
                                                           : &writer_records_.listings.at(entry->second.second);
 }
 
-std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
+std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes, std::uint64_t position) {
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
   document[start_time_key] = start_time_;
+  if (has_other_machines_) {
+    // No node passes a checkpoint before the previous one has ended. The clocks of the machines may differ a little.
+    document[settled_point_key] = std::exchange(previous_checkpoint_, {get_file_time() - coarse_time_error, position});
+    ++record_count_;
+  }
   if (std::string parts = parts_.encode_latest_parts(); !parts.empty()) document[parts_key] = std::move(parts);
   if (has_used_outputs_) document[output_use_key] = true;
   for (const Resume& resume : resumes_)
@@ -495,7 +548,7 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
         entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key ||
-        entry.key() == start_time_key || entry.key() == parts_key)
+        entry.key() == start_time_key || entry.key() == parts_key || entry.key() == settled_point_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

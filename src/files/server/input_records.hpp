@@ -92,6 +92,12 @@ class InputRecords {
   /// Starting the runtime's executable does not make it an input, because ProgramIdentity compares and pins it.
   /// Reading it does, since a read gets the original.
   void exclude_executable(const std::string& path);
+  /// Whether record_closures() has any work.
+  [[nodiscard]] bool has_open_inputs() const { return role_.is_executing && !open_paths_.empty(); }
+  /// Logs the inputs that the program has closed, and that have not changed since it opened them.
+  void record_closures(const std::function<std::set<FileId>()>& list_open_ids);
+  /// If the original `file` has grown after an earlier epoch had closed it, returns the part that a fast-forward reads.
+  std::optional<Fingerprint> find_read_prefix(const FileState& file);
   // See InputParts.
   void record_part(InputPart part, const std::string& file_path);
   void record_copy(InputPart part, const FileState& file, const std::vector<std::string>& members);
@@ -117,7 +123,8 @@ class InputRecords {
   std::string take_new_records();
   /// Adds the result of another node's take_new_records().
   void merge_records(std::string_view bytes);
-  [[nodiscard]] std::string encode_known_records(const WriterRecords::Prefixes& prefixes) const;
+  /// For the checkpoint at `position`.
+  std::string encode_known_records(const WriterRecords::Prefixes& prefixes, std::uint64_t position);
   /// Those of the checkpoint, and the outputs that this process has recorded.
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
@@ -142,6 +149,7 @@ class InputRecords {
 
  private:
   using Records = std::map<std::string, InputRecord>;
+  using SettledPoint = std::pair<std::int64_t, std::uint64_t>;  ///< See InputLog::set_settled_point().
 
   void add_own_record(const std::string& path, InputRecord record);
   /// Repeats the known records of files outside the working directory for the paths to which they may have moved.
@@ -183,6 +191,11 @@ class InputRecords {
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
   std::vector<Resume> resumes_;          ///< Those of this history, in their order.
   std::string executable_path_;
+  SettledPoint previous_checkpoint_{};
+  /// The inputs that the program may have open, with the time of the last opening.
+  std::map<std::string, std::chrono::steady_clock::time_point> open_paths_;
+  std::chrono::steady_clock::time_point last_closure_time_;  ///< Of record_closures().
+  std::chrono::seconds closure_interval_{1};
   std::int64_t start_time_ = log_.get_options().start_time;
   bool has_used_outputs_ = false;
   bool is_resume_ = false;

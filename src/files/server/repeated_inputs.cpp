@@ -102,18 +102,35 @@ const InputLog::Names& RepeatedInputs::get_start_names(const std::string& direct
   const auto& snapshot = log_.get_options().start_snapshot;
   if (!snapshot) return no_names;
   if (const auto names = snapshot->find(directory); names != snapshot->end()) return names->second;
-  const std::int64_t start_time = log_.share_start_time();
-  if (read_change_time(directory + '/') <= start_time || is_changed_by_run(directory)) return no_names;
+  if (read_change_time(directory + '/') <= log_.get_settled_time() || is_changed_by_run(directory)) return no_names;
   throw ChangedInputError(fmt::format(
       "the directory {} has changed during the run, and a task of a failed machine may have found a file in it that is "
       "now missing. Pass --resume if you have removed none, or put the run directory on a shared file system",
       shorten_path(directory, working_directory_)));
 }
 
+bool RepeatedInputs::is_removal_settled(const std::string& path) {
+  const std::string directory = get_parent_path(path);
+  const std::int64_t change_time = read_change_time(directory + '/');
+  if (log_.get_settled_time() == log_.share_start_time()) return false;
+  if (change_time != 0 && change_time <= log_.get_settled_time()) return true;
+  // Otherwise this machine must have missed the file before that time, and never have found it since.
+  const InputLog::History& history = log_.get_history(path);
+  const auto& [absent, present] = history.lookups;
+  if (absent.first < log_.get_settled_position() && (present.first == max_position || present.last < absent.first))
+    return true;
+  const auto& listings = log_.get_history(directory).listings;
+  const auto first_unsettled = listings.lower_bound(log_.get_settled_position());
+  return first_unsettled != listings.begin() &&
+         std::none_of(std::prev(first_unsettled), listings.end(),
+                      [&](const auto& entry) { return entry.second.back()->contains(get_file_name(path)); });
+}
+
 void RepeatedInputs::require_no_removal(const std::string& path) {
   if (is_changed_by_run(path) || read_attributes(path).exists()) return;
   const std::string directory = get_parent_path(path);
   if (!is_changed_by_run(directory)) require_unchanged_input(directory, false);
+  if (is_removal_settled(path)) return;
   if (log_.has_mark(Mark::task_input, path) || get_start_names(directory).contains(get_file_name(path)))
     refuse_change(path, "it is missing");
 }
@@ -156,7 +173,8 @@ void RepeatedInputs::repeat_listing(const std::string& directory, const Caller& 
     const auto require_names = [&](const InputLog::Names& names) {
       for (const std::string& name : names) {
         const std::string path = fmt::format("{}/{}", directory, name);
-        if (!entries.contains(name) && !name.starts_with(hidden_name_prefix) && !read_attributes(path).exists())
+        if (!entries.contains(name) && !name.starts_with(hidden_name_prefix) && !read_attributes(path).exists() &&
+            !is_removal_settled(path))
           refuse_change(path, "it is missing, and a task of a failed machine may have listed it");
       }
     };
@@ -172,7 +190,7 @@ bool RepeatedInputs::has_changed(const std::string& path, bool includes_content)
   if (lstat(path.c_str(), &status) != 0) return false;
   const auto get_nanoseconds = [](timespec time) { return time.tv_sec * nanoseconds_per_second + time.tv_nsec; };
   const auto is_in_earlier_epoch = [&](std::int64_t time) {
-    return log_.share_start_time() < time && time <= role_.start_time;
+    return log_.get_settled_time() < time && time <= role_.start_time;
   };
   const std::int64_t change_time = get_nanoseconds(status.st_ctim);
   const std::int64_t creation_time = read_creation_time(path);

@@ -37,7 +37,7 @@ class RepeatedInputs {
                       const std::function<bool(const std::string& name)>& holds_changes,
                       InputLog::Names& original_names, std::map<std::string, FileKind>& entries);
   /// A task uses `path`, of which this machine has no record. One of a failed machine may have used it before, so this
-  /// throws if the file has changed since the start of the agent.
+  /// throws if the file has changed since InputLog::get_settled_time().
   void require_unchanged_input(const std::string& path, bool includes_content);
   /// A task creates, changes or removes `file`.
   void record_task_change(const FileState& file);
@@ -50,6 +50,8 @@ class RepeatedInputs {
   }
   /// Whether `path` has been created or renamed during an earlier epoch, or, with `includes_content`, modified.
   bool has_changed(const std::string& path, bool includes_content);
+  /// Whether the absent `path` was already gone when the tasks after the checkpoint first ran.
+  bool is_removal_settled(const std::string& path);
   /// Throws if a task of a failed machine may have found `path`, which is absent.
   void require_no_removal(const std::string& path);
   /// Returns the names that `directory` had at the start, if the marks of a failed machine may be lost. Throws if
