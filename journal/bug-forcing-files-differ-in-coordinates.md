@@ -1,0 +1,12 @@
+# Forcing files were read with the coordinates of the first
+
+**Found by** a model acting as a tester of 0.7.0. A file with reversed latitudes gave a mirrored wind. A series with `time` and `valid_time`, a file for each variable and a coordinate of text were refused.
+
+**Cause.** The scan compared the names of all dimensions, but no coordinate.
+
+**Fix.** `RecordLayout` has the shape, the dimensions without time, the units, and the coordinates, auxiliary ones included. Files without the variable are skipped.
+Reordering a reversed axis was not built: the refusal names the file, and `cdo invertlat` corrects it.
+
+**Cost.** The scan reads the coordinates of each file.
+
+**Test.** `Bugs.formats-wind-files-differ-in-latitude-order`, `lab-wind-grid-differs-between-files`, `formats-forcing-refuses-renamed-time`, `lab-era5-time-dimension-names`, `formats-wind-refuses-file-per-variable`, `formats-describe-refuses-text-coordinate`, and `ModelData.RandomSeriesEqualTheReferenceInAllLanguages`.
