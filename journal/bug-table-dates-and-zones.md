@@ -4,7 +4,7 @@
 
 **Cause.** The parts of a date had no unit and one order, and one title identified the NDBC.
 
-**Fix.** The parts have any order and a zone. A zone below an ignored column, or of a redundant date column, counts too. Only the start of the NDBC's header selects its conventions.
+**Fix.** The parts have any order and a zone. A zone below an ignored column, or of a redundant date column, counts too. The NDBC's conventions need its titles of a date, and its row of units, its order or another of its columns. The first fix required only the order, and read an excerpt as local time. A table with just the titles is refused where the reading matters.
 
 **Cost.** None.
 

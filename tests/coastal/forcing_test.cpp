@@ -176,7 +176,8 @@ TEST(Forcing, ColumnsOfTheClockAreJoined) {
 
 TEST(Forcing, PartsOfADateMayHaveAnyOrderAndAZone) {
   for (const char* text :
-       {"day,month,year,hour,minute,level\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
+       {"day,month,year,hour,minute,level\ndays,months,years,(HH24),whole "
+        "minutes,m\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
         "dd,mm,yyyy,hh,mm,level\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
         "hour,minute,level,month,day,year\n0,30,0,3,1,2024\n13,45,1,3,1,2024\n",
         "year,month,day,hour,minute,level\n2.024e+03,3.0,1.0,0.0,30.0,0\n2024.0,3.0,1.0,13.0,45.0,1\n",
@@ -186,6 +187,16 @@ TEST(Forcing, PartsOfADateMayHaveAnyOrderAndAZone) {
         "date (UTC+1),time,level\n2024-03-01,2024-03-01 01:30,0\n2024-03-01,2024-03-01 14:45,1\n"}) {
     EXPECT_THAT(parse_utc_dates(text), ::testing::ElementsAre("2024-03-01 00:30", "2024-03-01 13:45")) << text;
   }
+}
+
+TEST(Forcing, AnExcerptOfTheNdbcIsReadAsUtcOrRefused) {
+  const std::string titles = "YYYY,MM,DD,hh,WSPD,WDIR";
+  const std::string rows = "\n2024,3,1,0,5,270\n2024,3,1,1,5,270\n";
+  EXPECT_EQ(parse_utc_dates(titles + "\nyr,mo,dy,hr,m/s,degT" + rows, "UTC-5")[0], "2024-03-01 00:00");
+  EXPECT_EQ(parse_utc_dates(titles + rows)[0], "2024-03-01 00:00");
+  EXPECT_THAT([&] { parse_utc_dates(titles + rows, "UTC-5"); }, throws_input_error("--time-zone"));
+  EXPECT_THAT([] { parse_records("YYYY,MM,DD,hh,TIDE,WSPD,WDIR\n2024,3,1,0,1,5,270\n2024,3,1,1,1,5,270\n"); },
+              throws_input_error("TIDE is in feet if"));
 }
 
 TEST(Forcing, OneTitleOfTheNdbcImpliesNoUnitAndNoZone) {

@@ -178,7 +178,8 @@ Dimension get_dimension(Quantity quantity) {
 
 bool is_date_part_name(const std::string& text) {
   const std::string name = normalize_name(text);
-  return std::ranges::any_of(date_part_names, [&](std::string_view names) { return contains_word(names, name); });
+  return contains_word("years months days hh24", name) ||
+         std::ranges::any_of(date_part_names, [&](std::string_view names) { return contains_word(names, name); });
 }
 
 ColumnOverride parse_column_override(const std::string& text) {

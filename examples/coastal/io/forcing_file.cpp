@@ -32,7 +32,7 @@ class ForcingParser {
 
   ForcingFile parse_file() && {
     for (const Column& column : table_.columns) file_.titles.push_back(column.title);
-    select_columns(table_);
+    select_columns(table_, options_.time_zone);
     std::vector<Entry> numbers;
     for (const Column& column : table_.columns)
       std::ranges::copy_if(column.entries, std::back_inserter(numbers), is_number, &Entry::text);

@@ -22,19 +22,47 @@ bool has_title(const ForcingTable& table, std::string_view title) {
 
 bool has_number(const Column& column) { return std::ranges::any_of(column.entries, is_number, &Entry::text); }
 
-/// Single titles of the NDBC also occur in other tables. A spreadsheet may have saved its file with another delimiter.
-bool has_ndbc_header(const ForcingTable& table) {
-  static const std::regex header_start("#?YY(YY)? MM DD hh (mm )?WD(IR)? WSPD (GST )?");
+/// Whether the table has the NDBC's titles of a date, and its wind speed.
+bool has_ndbc_titles(ForcingTable& table) {
+  const bool has_year = has_title(table, "YY") || has_title(table, "YYYY") || has_title(table, "#YY");
+  return table.find_column(date_part) != nullptr && has_title(table, "WSPD") &&
+         (table.has_ndbc_unit_row ||
+          (has_year && has_title(table, "MM") && has_title(table, "DD") && has_title(table, "hh")));
+}
+
+/// A user's table may have those titles too.
+bool is_from_ndbc(const ForcingTable& table) {
+  static const std::regex header_start("#?YY(YY)? MM DD hh (mm )?WD(IR)? WSPD .*");
+  const auto is_own_title = [](const std::string& title) {
+    return contains_word("GST GDR WVHT DPD APD MWD ATMP WTMP DEWP PTDY", title);
+  };
   std::string titles;
-  for (const Column& column : table.columns) titles += column.title + ' ';
-  std::smatch match;
-  return std::regex_search(titles, match, header_start, std::regex_constants::match_continuous) &&
-         table.columns[0].quantity == date_part && (table.delimiter == ' ' || match[4].matched);
+  for (const Column& column : std::span(table.columns).first(std::min<std::size_t>(7, table.columns.size())))
+    titles += column.title.substr(0, 5) + ' ';
+  return table.has_ndbc_unit_row || std::ranges::any_of(table.columns, is_own_title, &Column::title) ||
+         (table.delimiter == ' ' && std::regex_match(titles, header_start));
+}
+
+/// Refuses a table whose meaning depends on whether it is from the NDBC.
+void refuse_ndbc_ambiguity(ForcingTable& table, const std::string& local_zone) {
+  for (const Column& column : table.columns) {
+    if (column.title != "TIDE" || column.quantity != elevation || !column.unit.empty()) continue;
+    table.throw_error(table.header_line_number,
+                      "column TIDE is in feet if the table is from the NDBC; name its unit with --forcing-column "
+                      "'TIDE=elevation (UNIT)'");
+  }
+  const auto has_zone = [](const Column& column) { return column.quantity == date_part && !column.unit.empty(); };
+  if (std::ranges::none_of(table.columns, has_zone) && table.find_column(time_zone) == nullptr && !local_zone.empty()) {
+    table.throw_error(table.header_line_number,
+                      "the times are in UTC if the table is from the NDBC, and otherwise in --time-zone; name the zone "
+                      "in the title, as in \"hh (UTC)\"");
+  }
 }
 
 /// Times are UTC, and years before 1999 have two digits. Every station has a TIDE column, in feet, and few measure it.
 void apply_ndbc_conventions(ForcingTable& table) {
-  Column& years = *table.find_column(date_part);
+  Column& years = *std::ranges::find_if(
+      table.columns, [](const Column& column) { return column.quantity == date_part && column.part_index == 0; });
   const auto has_zone = [](const Column& column) { return column.quantity == date_part && !column.unit.empty(); };
   if (std::ranges::none_of(table.columns, has_zone)) years.unit = "UTC";
   for (Entry& year : years.entries) year.text.insert(0, year.text.size() == 2 ? "19" : "");
@@ -268,8 +296,9 @@ void remove_other_columns(ForcingTable& table) {
 
 }  // namespace
 
-void select_columns(ForcingTable& table) {
-  if (has_ndbc_header(table)) apply_ndbc_conventions(table);
+void select_columns(ForcingTable& table, const std::string& local_zone) {
+  if (has_ndbc_titles(table))
+    is_from_ndbc(table) ? apply_ndbc_conventions(table) : refuse_ndbc_ambiguity(table, local_zone);
   if (has_title(table, "agency_cd")) apply_usgs_conventions(table);
   if (const Column* levels = table.find_column(elevation); levels != nullptr && levels->title.starts_with("ASLV"))
     apply_bodc_conventions(table);

@@ -189,6 +189,7 @@ class TableReader {
     std::vector<std::string> units = split_titles(lines_[index], delimiter_);
     if (units.empty()) return false;
     if (is_format_row(units)) return true;
+    table_.has_ndbc_unit_row = units.size() > 2 && units[0].ends_with("yr") && units[1] == "mo" && units[2] == "dy";
     if (std::ranges::any_of(units, starts_with_digit)) return false;
     std::vector<Column>& columns = table_.columns;
     if (units.size() > columns.size() || (delimiter_ == ' ' && units.size() < columns.size())) return false;
@@ -205,6 +206,10 @@ class TableReader {
 
   void assign_unit(Column& column, const std::string& text, std::size_t line_number) {
     if (text.empty() || (column.quantity == date_part && is_date_part_name(text))) return;
+    if (column.quantity == date_part && !is_zone_name(text)) {
+      table_.notes.push_back({line_number, text});  // It may still mention a zone.
+      return;
+    }
     if (column.quantity < date_part) {
       if (is_complete_zone(text)) table_.notes.push_back({line_number, "time zone: " + text});
       return;

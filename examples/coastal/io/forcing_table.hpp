@@ -20,6 +20,7 @@ struct ForcingTable {
   std::vector<Column> columns{};  ///< A column that is used has an entry for each of at least two rows.
   std::vector<Entry> notes{};     ///< Title rows and comments.
   std::vector<std::string> warnings{};
+  bool has_ndbc_unit_row = false;
 
   /// Returns the first column of `quantity`, or null.
   Column* find_column(Quantity quantity);
@@ -38,7 +39,7 @@ struct ForcingTable {
 ForcingTable read_forcing_table(std::string_view text, const std::string& name,
                                 std::span<const ColumnOverride> overrides);
 /// Applies the conventions of data providers. Leaves one column for the time, and one for each quantity of the forcing.
-void select_columns(ForcingTable& table);
+void select_columns(ForcingTable& table, const std::string& local_zone);
 /// Gives the columns the units and the time zone that the notes declare, and returns the declared fill values. Refuses
 /// a note that mentions a unit or a zone other than the default that would apply.
 std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone);
