@@ -44,6 +44,10 @@ class BoundValues {
   /// Records a function that is first launched at `position`. Throws Error if that precedes a resumed checkpoint,
   /// which has only other values for `task_name`.
   void add_values(const std::string& task_name, std::string_view values, std::uint64_t position);
+  /// Whether a resumed checkpoint has a function of that name with other values, and none with `values` up to
+  /// `position`.
+  [[nodiscard]] bool replaces_function(const std::string& task_name, std::string_view values,
+                                       std::uint64_t position) const;
   /// Call after a jump over launches. Throws Error if a task has new values in place of ones of a resumed checkpoint.
   void check_skipped_values(const ListValues& list_values) const;
   /// Removes the components of ComponentKind::bound_values from those of a checkpoint at `position`.
@@ -92,6 +96,8 @@ class ProgramIdentity {
   /// These call the methods of BoundValues.
   void add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position);
   void check_skipped_bound_values(const BoundValues::ListValues& list_values);
+  /// Records the first launch of a compiled task. Returns false if a resumed checkpoint has another one in its place.
+  [[nodiscard]] bool add_task_code(const std::string& task_name, std::ptrdiff_t code_offset, std::uint64_t position);
 
  private:
   void merge_components(const ComponentHashes& components, std::string_view parties);

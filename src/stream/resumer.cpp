@@ -52,11 +52,9 @@ void report_non_finite_cells(std::uint64_t task_count, std::string_view entries)
   }
 }
 
-/// For a task of the program whose derived name need not be unique, returns the offset of its code in its file.
+/// For a task of the program, returns the offset of its code in its file.
 std::optional<std::ptrdiff_t> find_code_offset(const TaskType& task) {
-  const bool is_ambiguous =
-      task.name.find("lambda") != std::string::npos || task.name.find("anonymous") != std::string::npos;
-  if (!is_ambiguous || task.is_internal || task.user_data != nullptr) return std::nullopt;
+  if (task.is_internal || task.user_data != nullptr) return std::nullopt;
   const auto* code = reinterpret_cast<const char*>(task.invoke);
   Dl_info task_file{};
   Dl_info runtime_file{};
@@ -175,12 +173,8 @@ void Resumer::record_launch(LaunchView launch, CallSite site, std::uint64_t offs
 void Resumer::record_task_code(const TaskType& task, std::uint64_t offset) {
   const auto code_offset = stream_.context.identity ? find_code_offset(task) : std::nullopt;
   if (!code_offset) return;
-  try {
-    stream_.context.identity->add_bound_values(std::string(task.name), std::to_string(*code_offset),
-                                               stream_.position + offset);
-  } catch (const Error&) {
+  if (!stream_.context.identity->add_task_code(std::string(task.name), *code_offset, stream_.position + offset))
     refuse_changed_program(fmt::format("it launches another task with the name {}", task.name), offset);
-  }
 }
 
 void Resumer::record_request(std::uint64_t previous_digest) {

@@ -90,7 +90,7 @@ class Resumer {
   [[nodiscard]] ResumeReader* get_reader() const;
   [[nodiscard]] StreamState get_stream_state() const;
   [[noreturn]] void refuse_changed_program(std::string_view evidence, std::uint64_t offset = 0) const;
-  /// The digests have only a task's name, which two lambdas or two functions in unnamed namespaces can share.
+  /// The digests have only a task's name, which two lambdas or two functions with internal linkage can share.
   void record_task_code(const TaskType& task, std::uint64_t offset);
   void load_target(const ResumePoint& point);
   /// Whether a program that makes other calls than the one that saved the checkpoint can continue from it here.
