@@ -35,6 +35,14 @@ std::vector<OutputRecord> convert_entries(const std::vector<OutputEntry>& entrie
   return records;
 }
 
+struct EncodedVersion {
+  std::string target;
+  OutputRecord record;
+  bool is_published = false;
+  bool is_listed = false;
+  static auto get_fields(auto& self) { return std::tie(self.target, self.record, self.is_published, self.is_listed); }
+};
+
 std::vector<Pack> take_copies(OutputCatalog::Version& version) {
   version.has_copies = false;
   return std::exchange(version.record, {.path = "", .end_position = version.record.end_position}).packs;
@@ -82,6 +90,7 @@ OutputCatalog::VersionPointer OutputCatalog::add_version(const Path& target, Out
 }
 
 OutputCatalog::VersionPointer OutputCatalog::insert_version(const Path& target, OutputRecord record, bool has_copies) {
+  decode_version(target);
   const std::uint64_t position = record.position;
   auto version = std::make_shared<Version>(Version{target, position, {}, has_copies});
   version->is_changed = record.end_position != 0 || !record.replaced_members.empty() || !record.links.empty() ||
@@ -106,6 +115,7 @@ std::pair<OutputCatalog::VersionPointer, std::string> OutputCatalog::find_source
                                                                                  std::uint64_t position) {
   VersionPointer source;
   for (Path prefix = path; prefix.has_relative_path(); prefix = prefix.parent_path()) {
+    decode_version(prefix);
     const auto history = histories_.find(prefix);
     if (history == histories_.end()) continue;
     const auto next = history->second.versions.lower_bound(position);
@@ -183,12 +193,15 @@ std::vector<OutputRecord> OutputCatalog::apply_changes(std::span<const files::Ou
 
 OutputCatalog::VersionPointer OutputCatalog::find_last_version(const Path& target) {
   const std::scoped_lock lock(*monitor_);
+  decode_version(target);
   const auto history = histories_.find(target);
   return history != histories_.end() ? history->second.versions.rbegin()->second : nullptr;
 }
 
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::list_last_versions(const Path& path) {
   const std::scoped_lock lock(*monitor_);
+  decode_version(path);
+  decode_directory(path);
   std::vector<VersionPointer> versions;
   for (const auto& [target, history] : histories_) {
     if (files::is_within(target.native(), path.native())) versions.push_back(history.versions.rbegin()->second);
@@ -380,6 +393,7 @@ void OutputCatalog::add_segment(const OutputSegment& segment, std::vector<Versio
   const std::scoped_lock lock(*monitor_);
   new_versions_.resize(new_versions_.size() - versions.size());
   segments_.push_back({segment, std::move(versions)});
+  encode_versions(segments_.back());
 }
 
 void OutputCatalog::update_packs(std::span<const Pack> packs, bool are_others_intact) {
@@ -432,7 +446,87 @@ void OutputCatalog::forget_version(const Version& version) {
   if (history->second.versions.empty()) histories_.erase(history);
 }
 
+// Only its segment and its path's history refer to it, and an EncodedVersion has all of its state.
+bool OutputCatalog::is_encodable(const VersionPointer& version) const {
+  const OutputRecord& record = version->record;
+  if (version.use_count() != 2 || version->has_copies || !record.is_shared || !record.is_released ||
+      record.end_position != 0 || !record.delivery.disk_token.empty() || !record.history_stamp.empty() ||
+      !record.base_stamp.empty() || version->is_changed || !version->is_placed || version->change_position != 0 ||
+      !version->program_modes.empty())
+    return false;
+  const auto history = histories_.find(version->target);
+  return history != histories_.end() && history->second.versions.size() == 1 &&
+         history->second.versions.begin()->second == version &&
+         history->second.published_position.value_or(version->position) == version->position;
+}
+
+void OutputCatalog::encode_versions(Segment& segment) {
+  const auto encode_version = [&](const VersionPointer& version) {
+    if (!is_encodable(version)) return false;
+    const Path& target = version->target;
+    if (segment.encoded_count++ == 0) segment.id = ++last_segment_id_;
+    encoded_targets_.emplace(hash_value(target), segment.id);
+    DirectorySample& sample = encoded_directories_[target.parent_path() / ""];
+    sample = {target.filename(), version->record.path, sample.are_all_listed && version->is_listed};
+    const bool is_published = histories_.extract(target).mapped().published_position.has_value();
+    append_encoded(segment.encoded_versions, EncodedVersion{target, version->record, is_published, version->is_listed});
+    return true;
+  };
+  if (std::erase_if(segment.versions, encode_version) == 0) return;
+  segment.versions.shrink_to_fit();
+  segment.encoded_versions.shrink_to_fit();
+}
+
+void OutputCatalog::decode_versions(Segment& segment) {
+  if (segment.encoded_count == 0) return;
+  std::string header;
+  append_array_header(header, std::exchange(segment.encoded_count, 0));
+  for (auto& entry : decode<std::vector<EncodedVersion>>(header + std::exchange(segment.encoded_versions, {}))) {
+    const auto version = std::make_shared<Version>(Version{entry.target, entry.record.position, entry.record, false});
+    version->is_placed = true;
+    version->is_listed = entry.is_listed;
+    PathHistory& history = histories_[version->target];
+    history.versions[version->position] = version;
+    if (entry.is_published) history.published_position = version->position;
+    segment.versions.push_back(version);
+    const auto [first, last] = encoded_targets_.equal_range(hash_value(version->target));
+    encoded_targets_.erase(std::find_if(first, last, [&](const auto& other) { return other.second == segment.id; }));
+  }
+  segment.id = 0;
+}
+
+void OutputCatalog::decode_version(const Path& target) {
+  if (encoded_targets_.empty()) return;
+  const std::size_t hash = hash_value(target);
+  for (auto entry = encoded_targets_.find(hash); entry != encoded_targets_.end(); entry = encoded_targets_.find(hash))
+    decode_versions(*std::ranges::find(segments_, entry->second, &Segment::id));
+}
+
+void OutputCatalog::decode_directory(const Path& directory) {
+  const std::string prefix = directory / "";
+  const auto entry = encoded_directories_.lower_bound(prefix);
+  if (entry == encoded_directories_.end() || !entry->first.starts_with(prefix)) return;
+  for (Segment& segment : segments_) decode_versions(segment);
+  encoded_directories_.clear();
+}
+
+void OutputCatalog::decode_all_versions() {
+  const std::scoped_lock lock(*monitor_);
+  decode_directory("/");
+}
+
+std::vector<std::pair<Path, std::string>> OutputCatalog::sample_encoded_versions(bool is_all) {
+  const std::scoped_lock lock(*monitor_);
+  std::vector<std::pair<Path, std::string>> samples;
+  for (auto& [directory, sample] : encoded_directories_) {
+    if (!std::exchange(sample.are_all_listed, true) || is_all)
+      samples.emplace_back(directory + sample.name, sample.path);
+  }
+  return samples;
+}
+
 void OutputCatalog::end_nested_versions(const Version& store) {
+  decode_directory(store.target);
   for (auto history = histories_.upper_bound(store.target);
        history != histories_.end() && files::is_within(history->first.native(), store.target.native()); ++history) {
     for (const auto& [position, nested] : history->second.versions) {
@@ -514,6 +608,9 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_changed_segments(
   };
   std::vector<VersionPointer> versions;
   const auto take_segments = [&](const auto& is_selected) {
+    for (Segment& segment : segments_) {
+      if (is_selected(segment)) decode_versions(segment);
+    }
     std::erase_if(segments_, [&](const Segment& segment) {
       if (!is_selected(segment)) return false;
       for (const VersionPointer& version : segment.versions) {
@@ -545,7 +642,7 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
   lock.lock();
   replace_packs(packs);
 
-  const std::vector<VersionPointer> versions = take_changed_segments();
+  std::vector<VersionPointer> versions = take_changed_segments();
   for (auto version = versions.begin(); version != versions.end();) {
     Segment segment;
     std::string records;
@@ -569,6 +666,8 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
     lock.lock();
     segments_.push_back(std::move(segment));
   }
+  versions.clear();
+  for (Segment& segment : segments_) encode_versions(segment);
   std::vector<OutputSegment> stored_segments(segments_.size());
   std::ranges::transform(segments_, stored_segments.begin(), &Segment::stored);
   return stored_segments;

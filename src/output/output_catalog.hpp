@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "checkpoint/pack_writer.hpp"
@@ -19,7 +20,8 @@ std::vector<std::vector<storage::OutputRecord>> read_catalog(
 /// Node 0's list of the versions of output files. It orders the versions of each path, and stores in every checkpoint
 /// those that have a path. The stored list consists of segments, of which only the changed ones are rewritten.
 /// It also follows the removals, renames and links of code outside tasks: a version keeps its copies while it has a
-/// path. Thread-safe, but only one thread may call the functions for checkpoints.
+/// path. A version on a shared file system is *encoded* in memory while nothing uses it, which takes a tenth of the
+/// space. Thread-safe, but only one thread may call the functions for checkpoints.
 class OutputCatalog {
  public:
   /// Only the catalog may use the members that are not constant.
@@ -88,6 +90,11 @@ class OutputCatalog {
   /// Returns the versions before `position` that have a path but no copies, with their OutputRecord::path. Without
   /// `is_all`, those of earlier calls are left out.
   std::vector<std::pair<VersionPointer, std::string>> list_released_versions(std::uint64_t position, bool is_all);
+  /// list_released_versions() omits the encoded versions. Returns the target and the OutputRecord::path of one in each
+  /// directory. Without `is_all`, the directories whose versions have been listed are left out.
+  std::vector<std::pair<Path, std::string>> sample_encoded_versions(bool is_all);
+  /// Lasts until the end of the next write_segments().
+  void decode_all_versions();
   storage::OutputRecord get_record(const Version& version);
   Sources find_sources(const Version& version);
   /// Gives the released `version` the content of `record`. Returns false if the catalog has forgotten it meanwhile.
@@ -120,7 +127,16 @@ class OutputCatalog {
   };
   struct Segment {
     storage::OutputSegment stored;
-    std::vector<VersionPointer> versions;
+    std::vector<VersionPointer> versions;  ///< Without the encoded ones.
+    std::uint64_t id = 0;                  ///< Set while it has encoded versions.
+    std::string encoded_versions{};
+    std::size_t encoded_count = 0;
+  };
+  /// One encoded version of a directory.
+  struct DirectorySample {
+    std::string name;
+    std::string path;
+    bool are_all_listed = true;
   };
 
   struct Link {
@@ -147,6 +163,13 @@ class OutputCatalog {
   /// Returns the versions of the segments that must be rewritten, and removes those segments.
   std::vector<VersionPointer> take_changed_segments();
   void forget_version(const Version& version);
+  [[nodiscard]] bool is_encodable(const VersionPointer& version) const;
+  void encode_versions(Segment& segment);
+  void decode_versions(Segment& segment);
+  /// Must precede each search for `target` in `histories_`.
+  void decode_version(const Path& target);
+  /// The same for the paths below `directory`.
+  void decode_directory(const Path& directory);
 
   Clock& clock_;
   const StorageClientOptions& options_;
@@ -160,6 +183,9 @@ class OutputCatalog {
   std::map<Path, Link> links_;
   std::set<VersionPointer> unnamed_versions_;  ///< They have lost all paths, but not yet their copies.
   std::vector<Segment> segments_;
+  std::unordered_multimap<std::size_t, std::uint64_t> encoded_targets_;  ///< Segment::id by the hash of a target.
+  std::map<std::string, DirectorySample> encoded_directories_;           ///< May have some without encoded versions.
+  std::uint64_t last_segment_id_ = 0;
   std::set<storage::PackId> unverified_packs_;  ///< Resumed packs whose holders may be outdated.
   std::size_t scrub_cursor_ = 0;
   Duration scrub_time_;

@@ -118,7 +118,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       has_copies ? copied_versions.push_back(version) : released_versions.push_back({version, std::move(record)});
     }
     if (index < manifest.output_segments.size() && !is_reduced)
-      catalog_.add_segment(manifest.output_segments[index], versions);
+      catalog_.add_segment(manifest.output_segments[index], std::move(versions));
   }
   apply_program_changes(true);
   histories_.check_branch(store);

@@ -46,6 +46,9 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
   bool is_outdated = false;
   if (has_new_agent) pending_versions_.clear();
   if (has_new_agent) missing_versions_.clear();
+  for (const auto& [target, path] : catalog_.sample_encoded_versions(has_new_agent)) {
+    if (is_refuted(path, target)) catalog_.decode_all_versions();
+  }
   for (auto& [version, path] : catalog_.list_released_versions(position, has_new_agent)) {
     if (!is_refuted(path, version->target)) continue;
     const bool is_of_epoch = !resume_record || version->position >= resume_record->id.position;

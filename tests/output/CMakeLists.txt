@@ -16,3 +16,4 @@ reprise_add_test(output_command_test SOURCES output_command_test.cpp ${PROJECT_S
 reprise_add_test(field_store_test SOURCES field_store_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
 reprise_add_test(kept_outputs_test SOURCES kept_outputs_test.cpp DEPENDS reprise_cli action_program
                  LABEL sanitize PROCESSORS 2)
+reprise_add_test(output_catalog_test SOURCES output_catalog_test.cpp LABEL sanitize)

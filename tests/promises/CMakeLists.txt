@@ -26,6 +26,15 @@ reprise_add_command_test(Promises.HoldWithMigrationAndLocalOutput ${drive_grid_f
 reprise_add_command_test(Promises.HoldWithDemotionsAndUnwrittenTiles
                          ${drive_faults} --grid --large-field --standby follower --nodes 4 --workers 2 --seed 9)
 
+set(drive_membership ${python} ${CMAKE_CURRENT_SOURCE_DIR}/drive_membership.py --build-directory ${PROJECT_BINARY_DIR}
+                     --seconds 30)
+reprise_add_command_test(Promises.HoldThroughJoinsAndDrains ${drive_membership} --seed 1
+                         --faults join_machines drain_machines terminate_machines fail_during_drain)
+reprise_add_command_test(Promises.HoldThroughLossesOfMachines ${drive_membership} --seed 7
+                         --faults lose_claimed_machines lose_machines_in_turn return_removed_machines)
+reprise_add_command_test(Promises.HoldThroughOutages ${drive_membership} --seed 46
+                         --faults drain_machines crash_all_machines terminate_most_machines)
+
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
 reprise_add_command_test(Promises.HoldForHotStarts ${compare_runs} -k hot_start)
 foreach(name OnSharedFiles OnSeparateDisks WithFormerCoordinators WithTheRunDirectoryElsewhere ForFortranFiles)

@@ -18,6 +18,7 @@ from typing import Any
 
 from check_record import check_directories
 from deployment import STALL_TIMEOUT_SECONDS, send_signal
+from drive_faults import EXIT_STATUS_SKIPPED
 from driver_log import MAX_STEP_COUNT, DriverLog, request_end_of_run
 from forcing import write_forcing
 from machine_pool import Machine, MachinePool
@@ -436,8 +437,13 @@ def main() -> int:
     generator = random.Random(options.seed)
     listed_count, domain_count = generator.choice([(5, 0), (6, 3), (7, 4), (8, 4), (9, 3), (12, 0), (12, 3)])
     directory = Path(tempfile.mkdtemp(prefix=f"reprise-membership-{options.seed}-"))
-    pool = MachinePool(directory, options.build_directory.resolve(), listed_count, listed_count + SPARE_MACHINE_COUNT,
-                       domain_count)
+    try:
+        pool = MachinePool(directory, options.build_directory.resolve(), listed_count,
+                           listed_count + SPARE_MACHINE_COUNT, domain_count)
+    except PermissionError as error:
+        print(f"skipped: {error}")
+        shutil.rmtree(directory)
+        return EXIT_STATUS_SKIPPED
     configure_run(pool, directory, generator)
     print(f"{directory} is kept if the check fails\n{listed_count} machines in {domain_count} domains:",
           *pool.run_options, "--", *pool.recorder_options, flush=True)

@@ -3,6 +3,7 @@
 Trigger: separate disks, `--output-location local`. A stopped run is collected on the machine of rank 0, which releases
 all copies although the run has not ended. `--resume` then gets the same hosts in another order, as from `srun` or
 `mpirun`. The program rotates its restart file. The control does not collect before the resume.
+Rank 0 returns to its earlier machine, which is then the last host, and which prints the result.
 """
 
 import os
@@ -32,10 +33,11 @@ def run_steps(scenario: Scenario) -> Verdict:
         require(statuses == [0] * 4, f"reprise collect has the statuses {statuses}")
     nodes = site.start_nodes(site.names[1:] + site.names[:1], *options, "--resume", "--", *program)
     statuses = wait_for_all(nodes, 60)
+    output = "".join(node.output for node in nodes)
     return (
-        select_outcome(nodes[0].result == (0, expected), statuses[0] == 1),
+        select_outcome((statuses, output) == ([0] * 4, expected), statuses[0] == 1),
         f"status 0 and {expected.split()}",
-        nodes[0].describe_result(),
+        f"the statuses {statuses} and {output.split()}: {nodes[0].describe_result()}",
     )
 
 
