@@ -781,29 +781,6 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::take_history_requests:
       return {.descriptor = create_memory_file(encode_message_pack(view_.get_history_stores().take_requests()))};
-    case Operation::prepare_publication:
-      outputs_.keep_store_of_tasks(request.paths[0], request.value,
-                                   checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
-      outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
-      outputs_.set_launch_time(request.paths[1], request.value);
-      checkpoint_outputs_.prepare_publication(
-          request.paths[0], request.paths[1],
-          {request.flags != 0 ? PublicationKind::delivered : PublicationKind::staged, request.value, request.size});
-      return {};
-    case Operation::keep_overtaken_output:
-      checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
-      return {};
-    case Operation::list_outdated_outputs:
-      if (checkpoint_outputs_.may_have_outdated_outputs()) outputs_.add_declared_outputs();
-      return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};
-    case Operation::report_missing_output:
-      checkpoint_outputs_.add_missing_output(request.paths[0], request.size, request.value);
-      return {};
-    case Operation::report_forgotten_outputs:
-      checkpoint_outputs_.add_forgotten_outputs();
-      return {};
-    case Operation::restore_output:
-      return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
     case Operation::report_release:
       records_.get_log().record_release(request.value);
       return {};
@@ -840,6 +817,36 @@ FileReply FileServer::handle_output_request(const Request& request) {
       output_resolver_.get_requests().finish_service(path);
       return {.text = path.value_or(""), .value = path ? 1U : 0U};
     }
+    default:
+      return handle_publication_request(request);
+  }
+}
+
+FileReply FileServer::handle_publication_request(const Request& request) {
+  switch (request.operation) {
+    case Operation::prepare_publication:
+      outputs_.keep_store_of_tasks(request.paths[0], request.value,
+                                   checkpoint_outputs_.is_original_of_takeover(request.paths[0]));
+      outputs_.keep_absent_members(request.paths[0], request.paths[1], request.value);
+      outputs_.set_launch_time(request.paths[1], request.value);
+      checkpoint_outputs_.prepare_publication(
+          request.paths[0], request.paths[1],
+          {request.flags != 0 ? PublicationKind::delivered : PublicationKind::staged, request.value, request.size});
+      return {};
+    case Operation::keep_overtaken_output:
+      checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
+      return {};
+    case Operation::list_outdated_outputs:
+      if (checkpoint_outputs_.may_have_outdated_outputs()) outputs_.add_declared_outputs();
+      return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};
+    case Operation::report_missing_output:
+      checkpoint_outputs_.add_missing_output(request.paths[0], request.size, request.value);
+      return {};
+    case Operation::report_forgotten_outputs:
+      checkpoint_outputs_.add_forgotten_outputs();
+      return {};
+    case Operation::restore_output:
+      return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
     default:
       throw_errno(ENOSYS);
   }

@@ -109,6 +109,8 @@ class FileServer {
   std::string create_index_directory();
   void forget_untracked_paths();
   FileReply handle_output_request(const Request& request);
+  /// For CheckpointOutputs.
+  FileReply handle_publication_request(const Request& request);
   FileReply locate_file(const Request& request, const std::string& path, const Access& access);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.

@@ -379,15 +379,7 @@ void TaskOutputs::add_usage(const FileState& file, const OutputDeclaration& outp
   if (usages_.has_predicated_output(file.path) && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
 }
 
-void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
-  const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
-  bool is_observed = false;
-  for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
-    std::vector<FileState> links;
-    const FileState file =
-        view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access, &links);
-    for (const FileState& link : links) usages_.set_linked_version(link.path, output.position + 1);
-    if (file.source == FileSource::direct) continue;
+void TaskOutputs::prepare_replaced_file(const FileState& file, const OutputDeclaration& output, bool should_keep_versions) {
     // The view has only the path of an output that is not published yet.
     if (should_keep_versions && !output.is_store && journal_.get_recent_epochs().size() > 1 && !file.is_directory() &&
         (file.is_kept || (file.source != FileSource::output &&
@@ -399,6 +391,18 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       editor_.get_local_rights().record_replaced_file(file, attributes_.get_attributes(file).mode);
     if (should_keep_versions && output.is_store && file.source == FileSource::program)
       view_.get_path_notes().record_store(file.path);
+}
+
+void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
+  const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
+  bool is_observed = false;
+  for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
+    std::vector<FileState> links;
+    const FileState file =
+        view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access, &links);
+    for (const FileState& link : links) usages_.set_linked_version(link.path, output.position + 1);
+    if (file.source == FileSource::direct) continue;
+    prepare_replaced_file(file, output, should_keep_versions);
     const auto member_usages = get_descendants(usages_.get_entries(), file.path);
     const bool is_original = file.source == FileSource::original;
     const auto is_needed = [&](const PathUsage& usage) {

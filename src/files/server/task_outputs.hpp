@@ -88,6 +88,8 @@ class TaskOutputs {
   /// `output` replaces `file`. Without `needs_original`, the view forgets the attributes of the original.
   void add_usage(const FileState& file, const OutputDeclaration& output, std::uint64_t task_position,
                  bool needs_original);
+  /// `output` is about to replace `file`, and to inherit its mode.
+  void prepare_replaced_file(const FileState& file, const OutputDeclaration& output, bool should_keep_versions);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;
