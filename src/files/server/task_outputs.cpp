@@ -379,18 +379,19 @@ void TaskOutputs::add_usage(const FileState& file, const OutputDeclaration& outp
   if (usages_.has_predicated_output(file.path) && needs_kind_notes(view_)) unpublished_kinds_.insert(file.path);
 }
 
-void TaskOutputs::prepare_replaced_file(const FileState& file, const OutputDeclaration& output, bool should_keep_versions) {
-    // The view has only the path of an output that is not published yet.
-    if (should_keep_versions && !output.is_store && journal_.get_recent_epochs().size() > 1 && !file.is_directory() &&
-        (file.is_kept || (file.source != FileSource::output &&
-                          (output.is_predicated || !view_.get_histories().is_of_other_branch(file.path) ||
-                           has_later_program_mode(view_, file.path))))) {
-      editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
-    }
-    if (view_.get_options().are_outputs_local && !output.is_store)
-      editor_.get_local_rights().record_replaced_file(file, attributes_.get_attributes(file).mode);
-    if (should_keep_versions && output.is_store && file.source == FileSource::program)
-      view_.get_path_notes().record_store(file.path);
+void TaskOutputs::prepare_replaced_file(const FileState& file, const OutputDeclaration& output,
+                                        bool should_keep_versions) {
+  // The view has only the path of an output that is not published yet.
+  if (should_keep_versions && !output.is_store && journal_.get_recent_epochs().size() > 1 && !file.is_directory() &&
+      (file.is_kept || (file.source != FileSource::output &&
+                        (output.is_predicated || !view_.get_histories().is_of_other_branch(file.path) ||
+                         has_later_program_mode(view_, file.path))))) {
+    editor_.restore_real_file(file, attributes_.get_attributes(file).mode, output.is_predicated);
+  }
+  if (view_.get_options().are_outputs_local && !output.is_store)
+    editor_.get_local_rights().record_replaced_file(file, attributes_.get_attributes(file).mode);
+  if (should_keep_versions && output.is_store && file.source == FileSource::program)
+    view_.get_path_notes().record_store(file.path);
 }
 
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
