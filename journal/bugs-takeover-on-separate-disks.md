@@ -284,7 +284,7 @@ repeated `stat` an output's size (replicas-second-recovery-sees-output-size, cla
 
 ## After a takeover in an extension, a listing lacked the earlier outputs
 
-Cases: takeovers-extension-lists-no-earlier-outputs, streams-takeover-removes-earlier-store (a stop until extensions replicated the earlier outputs), streams-takeover-skipped-launch-hides-output.
+Cases: takeovers-extension-lists-no-earlier-outputs, streams-takeover-store-removal-stops, streams-takeover-removes-earlier-store (after a checkpoint of the extension), streams-takeover-skipped-launch-hides-output.
 Found by a model tester of the outputs.
 
 **Symptom.** On separate disks, an extension lost rank 0's machine. Listings and look-ups then found no output of the first invocation, with status 0.

@@ -94,7 +94,7 @@ One guess, not tested: a driver that falls behind restarts a node after the end 
 | `LaunchContextTest` under the thread sanitizer | 11 of 96 | A real race: a library called `getenv` on the storage thread while the program called `setenv` |
 | `store_test.test_a_defective_array_is_reported_only_when_it_is_loaded` with several workers | 0 of 22 under load; 2 of 2 with a delay of 0.2 s after a worker has posted a result | The program rewrote a file after it had got its reader's result, but before that operation had ended. That restarts it with synchronous launches, and its paths were random. They are now fixed, and 13 of 13 runs with the delay pass, 8 of them after a restart. The restart itself is needless, and remains |
 | `Slurm.TheScriptStartsOverIfThereIsNoCheckpoint` | 1 of 1 full run at a load of 200 | The job resumed at task 108, in step 12. The test assumed that 50 steps precede the first automatic checkpoint, which comes after 1 s. It now turns those off |
-| launchers-sbatch-host-loss-not-requeued | The same run | The job was requeued and the run had finished, but the job was still ending after 45 s. Slurm's own timers take 30 s of those. A later failure showed where the time goes: under a load of 250, Slurm took 38 s to start the job again, with 0.7.0 as with its successor, and the run 6 s. Its steps keep connecting to the crashed host's `srun`. `TCPTimeout=1` saved 9 s in one run, and the limit of 45 s stays. Before that, the case took 34.3 to 34.8 s on an idle machine, and 34.9 to 36.0 s beside 96 busy processes on 32 cores; four runs each |
+| launchers-sbatch-host-loss-not-requeued | The same run | The job was requeued and the run had finished, but the job was still ending after 45 s. Slurm's own timers take 30 s of those. A later failure showed where the time goes: under a load of 250, Slurm took 38 s to start the job again, with 0.7.0 as with its successor, and the run 6 s. Its steps keep connecting to the crashed host's `srun`. `TCPTimeout=1` saved 9 s in one run, but would weaken the case, so Slurm's default and the limit of 45 s stay. The case takes 34.3 to 34.8 s on an idle machine, and 34.9 to 36.0 s beside 96 busy processes on 32 cores; four runs each |
 
 ## scripts-rotated-log-repeats-lines
 

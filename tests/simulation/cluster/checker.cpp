@@ -243,8 +243,11 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
   }
   const bool has_all_active_nodes =
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
-  const std::size_t required_count =
-      std::min(replication_factor, epoch.active_nodes.size() + statuses_[acknowledged_epoch_].spares.size());
+  // The status lists a released node as a spare until its exit is noticed.
+  const auto& status = statuses_[acknowledged_epoch_];
+  const std::size_t spare_count = std::ranges::count_if(
+      status.spares, [&](NodeId node) { return std::ranges::count(status.drained_nodes, node) == 0; });
+  const std::size_t required_count = std::min(replication_factor, epoch.active_nodes.size() + spare_count);
   // A shared directory must suffice for a resume, whatever disks are lost.
   const bool has_copies = is_directory_shared_
                               ? std::ranges::any_of(simulation_.get_shared_disk().get_durable_snapshot(), has_record)

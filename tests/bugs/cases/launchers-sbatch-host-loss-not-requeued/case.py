@@ -24,8 +24,7 @@ def run_steps(scenario: Scenario) -> Verdict:
     program = [scenario.build_program("configurable_model.cpp"), "steps=300", "print=10", "sleep=2000"]
     result_line = scenario.run_sequential([*program[:-1]]).output.splitlines()[-1]
     site = Site(scenario, 5, is_shared=True)
-    # Each step ends only after several attempts of TCPTimeout seconds to reach the srun on the crashed host.
-    site.start_slurm("ReturnToService=2\nTCPTimeout=1")
+    site.start_slurm("ReturnToService=2")
     run_shell(
         'sbatch --nodes=4 --output=output --error=error "$@"',
         *(["--no-kill=off"] if scenario.is_control else []),
