@@ -64,7 +64,7 @@ inline bool is_missing_copy_message(std::string_view message) {
 struct PeerEntry : StoragePeer {
   static auto get_fields(auto& self) {
     return std::tie(self.id, self.machine, self.address.host, self.address.port, self.machine_index, self.machine_count,
-                    self.domain, self.required_domain_count, self.is_leaving, self.incarnation);
+                    self.domain, self.required_domain_count, self.is_leaving, self.incarnation, self.is_degraded);
   }
 };
 

@@ -48,7 +48,8 @@ ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions&
       platform_(platform),
       clock_(platform.get_clock()),
       channel_(platform, options.credentials, options.request_timeout,
-               {[this](NodeId id) { return is_live(id); }, options.transfer_timeout, get_self().id}),
+               {[this](NodeId id) { return is_live(id); }, options.transfer_timeout, get_self().id,
+                options.members.front().id}),
       placement_(options.is_directory_shared ? ReplicaPlacement({&get_self(), 1}, 0)
                                              : ReplicaPlacement(options.members, options.node_index)),
       required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
@@ -145,16 +146,31 @@ bool ReplicatedStore::has_diverted_copies(std::span<const Pack> packs) {
   });
 }
 
+// Each further machine of such a domain would cost another timeout.
+std::set<std::string> ReplicatedStore::list_cut_domains() const {
+  constexpr std::size_t min_avoided_machine_count = 3;
+  std::map<std::string, std::set<std::string>> avoided_machines;
+  std::set<std::string> domains;
+  for (const StoragePeer& peer : peers_) {
+    if (!channel_.is_avoided(peer.id) || peer.domain == get_self().domain) continue;
+    avoided_machines[peer.domain].insert(peer.machine);
+    if (avoided_machines[peer.domain].size() >= min_avoided_machine_count) domains.insert(peer.domain);
+  }
+  return domains;
+}
+
 Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
   bool is_forwarding = false;
   while (true) {
     const std::vector<StoragePeer> holders = list_holders({&pack, 1});
+    const std::set<std::string> cut_domains = list_cut_domains();
     const std::vector<StoragePeer> servers = placement_.choose_servers(holders, [&](NodeId id) {
       using enum ReplicaPlacement::Availability;
       if (failures.contains(id)) return failed;
-      return channel_.is_avoided(id) ? slow : available;
+      const StoragePeer& peer = peers_[peer_indices_.at(id)];
+      return channel_.is_avoided(id) || peer.is_degraded || cut_domains.contains(peer.domain) ? slow : available;
     });
     if (servers.empty()) {
       if (count_required_copies(holders) >= required_copy_count_) return {true, {}};

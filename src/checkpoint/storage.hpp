@@ -31,6 +31,7 @@ struct StoragePeer {
   std::uint32_t required_domain_count = 2;  ///< The copies of a file lie in so many, as far as the live nodes allow.
   bool is_leaving = false;        ///< As a spare, it only provides the copies that it has, until they are rebuilt.
   std::uint64_t incarnation = 0;  ///< Of its agent. A new agent may have another disk, or other mounts.
+  bool is_degraded = false;       ///< As a spare, it takes and provides a copy only if no other node can.
 };
 
 /// How long the verification of the content of a stored copy stays valid.

@@ -161,15 +161,16 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
   }
   std::map<NodeId, std::string> holder_states;
   for (const NodeId holder : request.pack.holders) holder_states[holder] = "not running";
-  const auto get_rank = [&](NodeId id) {
+  const auto get_rank = [&](const StoragePeer& peer) {
+    const NodeId id = peer.id;
     if (id == self && (last_source_.value_or(self) == self || holder_states.contains(id))) return 0;
-    if (holder_states.contains(id)) return is_avoided(id) ? 2 : 1;
+    if (holder_states.contains(id)) return is_avoided(id) || peer.is_degraded ? 2 : 1;
     return id == last_source_ || id == self ? 2 : 3;
   };
   for (int rank = 0; rank < 4; ++rank) {
     for (std::size_t index = 0; index < peers.size(); ++index) {
       const StoragePeer& peer = peers[((is_search_reversed_ ? peers.size() - 1 - index : index) + self) % peers.size()];
-      if (get_rank(peer.id) != rank) continue;
+      if (get_rank(peer) != rank) continue;
       Reply reply = read_copy({peer}, request, is_valid);
       if (reply.is_success) {
         last_source_ = peer.id;
@@ -181,7 +182,10 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
   const std::vector<NodeId> holders = list_unreachable_holders(peers, request.pack);
   if (const Duration start_time = clock_.get_time();
       !holders.empty() && !forwarders.empty() && start_time >= next_forwarding_time_) {
-    const Route route{forwarders[route_generator_() % forwarders.size()], holders[route_generator_() % holders.size()]};
+    Route route{forwarders[route_generator_() % forwarders.size()], holders[route_generator_() % holders.size()]};
+    const auto coordinator = std::ranges::find(forwarders, failover_.coordinator, &StoragePeer::id);
+    if (coordinator != forwarders.end() && coordinator->id != self && forwarding_count_++ % 2 == 0)
+      route.server = *coordinator;
     if (Reply reply = read_copy(route, request, is_valid); reply.is_success) {
       forwarded_route_ = route;
       return reply;

@@ -23,7 +23,8 @@ struct FailoverOptions {
   std::function<bool(NodeId)> is_live;
   /// A transfer of copies that takes this long fails, and its server is avoided.
   Duration transfer_timeout = no_timeout;
-  NodeId self = any_node;  ///< Exempt from `transfer_timeout`.
+  NodeId self = any_node;         ///< Exempt from `transfer_timeout`.
+  NodeId coordinator = any_node;  ///< It reaches every spare, so it is the likeliest node to reach across a cut.
 };
 
 /// Blocking requests to storage servers, for one thread. Only cancel() and set_interrupted() are thread-safe.
@@ -101,6 +102,7 @@ class StorageChannel {
   std::optional<Route> forwarded_route_;  ///< Set if the latest forwarded read has succeeded.
   bool is_search_reversed_ = false;
   Duration next_forwarding_time_{0};
+  std::uint64_t forwarding_count_ = 0;
   std::minstd_rand route_generator_{failover_.self + 1};
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_interrupted_ = false;

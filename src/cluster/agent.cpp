@@ -352,6 +352,9 @@ class Agent {
   /// Destroys `member`.
   void leave_epoch(EpochMember& member, const Failure& failure, bool may_request_succession) {
     member.forward_failure(failure);
+    if ((failure.kind == Failure::Kind::program_killed || failure.kind == Failure::Kind::program_suspended) &&
+        failure.suspect == config_.id && !config_.is_local)
+      node_.health.add_program_failure(failure, member.get_state().history.acknowledged_task_count);
     if (node_.state.rank == 0 || !config_.has_launcher) {
       RunStatus status = member.create_status();
       status.state = "recovering";

@@ -131,4 +131,10 @@ struct AgentConfig {
   [[nodiscard]] std::uint32_t get_heartbeats_per_timeout() const { return failure_timeout / get_heartbeat_interval(); }
 };
 
+/// A disk or a mount counts as hung once a call has not returned for this long.
+inline Duration get_file_system_timeout(const AgentConfig& config) {
+  return std::max<Duration>(std::chrono::seconds(30),
+                            config.is_failure_timeout_adaptive ? Duration(0) : 8 * config.failure_timeout);
+}
+
 }  // namespace reprise::cluster

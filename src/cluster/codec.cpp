@@ -15,6 +15,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, part
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, host_list_hash, added_nodes, non_voters,
                                                 previous_non_voters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, incarnation, is_drain, run_time, is_released, is_replaced)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Symptom, node, kind, description, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthReport, symptoms, fast_link_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthRequest, link_test_nodes, is_run_stalled, is_checkpoint_late)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Exclusion, kind, cause, incarnation, end_run_time, cut_peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredMembership, run_id, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index,
                                                 membership, has_unreplicated_outputs, has_missing_outputs)
@@ -25,14 +29,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 // The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id, acknowledged_task_count, recoveries,
-    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, unfit_nodes, last_cut, first_epoch,
-    is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status, peak_rss_bytes,
-    has_followers, are_outputs_synchronous, are_launches_synchronous, has_single_worker, output_branch,
-    parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes, failure_domains, has_runtime,
-    command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash, argument_hash,
-    checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count, grown_active_count,
-    expected_node_count, directory_hashes, former_coordinators, output_epoch, output_position, output_host,
-    interrupted_selection)
+    crash_count, kill_count, link_failure_count, full_disk_count, excluded_nodes, degraded_nodes, exclusion_counts,
+    unfit_nodes, last_cut, first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
+    end_exit_status, peak_rss_bytes, has_followers, are_outputs_synchronous, are_launches_synchronous,
+    has_single_worker, output_branch, parent_branch_line_count, superseding_epoch, sharing, node_argument_hashes,
+    failure_domains, has_runtime, command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash,
+    argument_hash, checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count,
+    grown_active_count, expected_node_count, directory_hashes, former_coordinators, output_epoch, output_position,
+    output_host, interrupted_selection)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)
@@ -50,13 +54,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_prog
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, message, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash, directory_hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, link_ends, failed_epoch, is_viable, command_end, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedExits, nodes, members)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, exits, incarnation, is_current, is_resume, is_restart, state,
-                                   metadata_store, is_metadata_store_member_running, failure, silent_neighbours,
-                                   shared_options, run_time, is_overwrite, is_relocated, command_id, resume_name,
-                                   may_have_survivors, state_scope, shared_argument_hash, coordinator_epoch,
-                                   failure_domain, stored_membership)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, unreachable_nodes, exits, incarnation, is_current, is_resume,
+                                   is_restart, state, metadata_store, is_metadata_store_member_running, failure,
+                                   silent_neighbours, shared_options, run_time, is_overwrite, is_relocated, command_id,
+                                   resume_name, may_have_survivors, state_scope, shared_argument_hash,
+                                   coordinator_epoch, failure_domain, stored_membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseDelay, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
@@ -65,21 +69,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_c
                                    metadata_store, failure, last_lines, failure_domains, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
-                                   spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored,
-                                   are_copies_leaving, missing_copy_message, is_membership_committed,
-                                   is_placement_outdated, output_holder, are_standbys_outdated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, degradation_message, epoch, sequence, checkpoint, is_acknowledged,
+                                   history, metadata_store, spares, is_stopping, join_count, lagging_spares,
+                                   follower_sequence, is_restored, are_copies_leaving, missing_copy_message,
+                                   is_membership_committed, is_placement_outdated, output_holder, are_standbys_outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
-                                   task_position, heartbeat_delay, run_time, has_checkpoints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, health_request, epoch, time, is_periodic, is_reply_requested,
+                                   printed_line_count, task_position, heartbeat_delay, run_time, has_checkpoints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
                                    is_all_standing_by, standby_state, unfitness, is_shared_state_visible, sharing,
                                    directory_hash, is_output_holder, saved_membership_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
-                                   checkpoint_cost, load_percents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, heartbeat_age, health, epoch, heartbeat_time, progress, report,
+                                   heartbeat_delay, checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)

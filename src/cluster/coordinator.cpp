@@ -83,6 +83,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
   if (const auto* report = std::get_if<NodeReport>(message); schedule_ && report != nullptr)
     schedule_->add_progress(node_.get_time(), report->task_position);
+  if (std::holds_alternative<CheckpointStart>(*message)) excluder_.handle_checkpoint_start();
   if (schedule_ && std::holds_alternative<CheckpointStart>(*message))
     schedule_->handle_snapshot_start(node_.get_time());
   if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
@@ -103,6 +104,7 @@ void Coordinator::handle_tick() {
   node_.host.emit_event(
       Progress{report.task_position, report.is_fast_forwarding, total.report, report.progress, total.load_percents});
   update_lagging_spares();
+  excluder_.handle_tick(total);
   admission_.update_unfit_nodes();
   advance_membership();
   advance_drains(total.progress);
@@ -209,7 +211,9 @@ void Coordinator::announce_runtime() {
 void Coordinator::update_lagging_spares() {
   std::vector<NodeId> spares;
   for (const auto& [id, child] : member_.get_children()) {
-    if (child.is_spare && child.subtree.progress.standby_state == StandbyState::lagging) spares.push_back(id);
+    if (child.is_spare &&
+        (child.subtree.progress.standby_state == StandbyState::lagging || excluder_.is_spare_degraded(id)))
+      spares.push_back(id);
   }
   if (spares == state_.lagging_spares) return;
   EpochState state = state_;
@@ -221,12 +225,15 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
   const bool has_progressed = state.sequence > 1 && !program_.get_node_report().is_finishing &&
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (has_progressed) node_.silent_peers = {};
+  excluder_.handle_acknowledgement();
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   const bool needs_excluded_nodes =
       is_resize_requested_ && member_.get_active_nodes().size() + list_available_spares(state).size() <
                                   state.history.get_target_active_count(node_.config);
   if (node_.get_time() - start_time_ > (needs_excluded_nodes ? short_exclusion_time : exclusion_time))
     state.history.excluded_nodes.clear();
+  if (needs_excluded_nodes && node_.get_time() - start_time_ > short_exclusion_time && !excluder_.find_handover_cause())
+    state.history.degraded_nodes.clear();
   state.history.peak_rss_bytes =
       std::max(state.history.peak_rss_bytes, member_.aggregate_subtree().report.peak_rss_bytes);
   if (has_progressed && !state.is_stopping &&
@@ -255,6 +262,7 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
     if (spares.empty() && std::ranges::all_of(active_nodes, is_leaving)) return std::nullopt;
     return node_.describe(leaving->node) + " hands over its tiles";
   }
+  if (auto cause = excluder_.find_handover_cause()) return cause;
   if (active_nodes.size() > target_count) return fmt::format("the run shrinks to {} active nodes", target_count);
   // The programs wait for the checkpoint of a handover, so an optional one follows right after another has succeeded.
   if (!has_progressed && !is_growth_requested()) return std::nullopt;
@@ -336,6 +344,10 @@ void Coordinator::check_end(const SubtreeState& total) {
   // Without a Runtime and during a fast-forward, a checkpoint would save nothing.
   if (!outcome && state_.is_stopping && !progress.is_all_exited && (!progress.has_runtime || is_recovering_)) {
     outcome = create_stop_outcome(state_);
+  }
+  if (!outcome && state_.is_stopping && !progress.is_all_exited && !excluder_.get_stop_obstacle().empty()) {
+    outcome = create_stop_outcome(state_);
+    outcome->message = excluder_.get_stop_obstacle() + "; " + outcome->message;
   }
   if (!outcome && progress.is_all_exited && !progress.has_runtime &&
       (state_.checkpoint || state_.history.has_runtime)) {

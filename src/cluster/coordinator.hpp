@@ -3,6 +3,7 @@
 #include "cluster/checkpoint_committer.hpp"
 #include "cluster/follower_schedule.hpp"
 #include "cluster/membership_changer.hpp"
+#include "cluster/node_excluder.hpp"
 #include "cluster/output_forwarder.hpp"
 #include "cluster/recovery_timer.hpp"
 #include "cluster/spare_admission.hpp"
@@ -74,6 +75,7 @@ class Coordinator final : public RootObserver {
   OutputForwarder output_{node_, member_};
   CheckpointCommitter committer_{node_, member_};
   MembershipChanger changer_{node_, member_, committer_};
+  NodeExcluder excluder_{node_, member_};
   RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;

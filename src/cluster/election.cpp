@@ -39,8 +39,14 @@ std::vector<NodeId> Election::get_present_nodes() const {
   return nodes;
 }
 
+Probe Election::create_probe() const {
+  Probe probe = probe_;
+  probe.is_viable = is_viable();
+  return probe;
+}
+
 void Election::send_probe(NodeId peer) {
-  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable(), probe_.command_end, probe_.run_id});
+  if (is_probing()) node_.peers.send(peer, create_probe());
 }
 
 void Election::handle_message(NodeId peer, const Message& message) {
@@ -150,7 +156,7 @@ void Election::handle_tick() {
     if (age > node_.config.get_heartbeats_per_timeout()) responses_.erase(peer);
     if (!responses_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
   }
-  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable(), probe_.command_end, probe_.run_id});
+  node_.peers.send(targets, create_probe());
   if (node_.get_time() >= report_time_) report_missing_nodes();
 }
 
@@ -225,6 +231,8 @@ bool Election::may_have_added_survivors() const {
 
 bool Election::is_probing_complete() const {
   if (may_have_added_survivors()) return false;
+  if (!probe_.link_ends.empty() && node_.get_time() - start_time_ < get_reachability_timeout(node_.config) * 9 / 8)
+    return false;
   if (has_all_nodes_) return true;
   if (!majority_time_) return false;
   // The minimum wait lets an agent that its launcher restarts take part at once.

@@ -46,6 +46,7 @@ class Election {
   [[nodiscard]] bool is_probing_complete() const;
   [[nodiscard]] Duration get_wait_time() const;
   [[nodiscard]] RunStatus create_status() const;
+  [[nodiscard]] Probe create_probe() const;
   void report_missing_nodes();
   // These two return the outcome of a run that cannot start.
   std::optional<Outcome> start_claim();

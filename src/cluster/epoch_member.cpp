@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t diagnostics_batch_bytes = max_frame_bytes / 16;
 constexpr std::size_t max_pending_event_count = 256;
+/// A heartbeat with a longer round trip makes both ends test their links.
+constexpr Duration max_heartbeat_round_trip_time = std::chrono::milliseconds(40);
 
 /// Whether `rank` saves the number of printed lines, as the spares do. It must survive the same losses as a checkpoint.
 bool is_line_count_holder(const std::vector<StoragePeer>& active_nodes, std::uint32_t rank) {
@@ -50,6 +52,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   total.checkpoint_cost += part.checkpoint_cost;
   std::ranges::copy(part.load_percents, std::back_inserter(total.load_percents));
   merge_reports(total.report, part.report);
+  merge_health_reports(total.health, part.health);
 }
 
 }  // namespace
@@ -180,7 +183,8 @@ void EpochMember::apply_state(EpochState state) {
   const bool has_new_membership = state_.history.membership.version != previous.history.membership.version;
   const bool has_new_holders =
       state_.spares != previous.spares || state_.history.departures != previous.history.departures;
-  if (has_new_membership || has_new_holders) update_storage_membership();
+  if (has_new_membership || has_new_holders || state_.history.degraded_nodes != previous.history.degraded_nodes)
+    update_storage_membership();
   if (has_new_holders) {
     // The next checkpoint may be in progress.
     if (!storage::ReplicaPlacement(node_.list_storage_peers(start_.active_nodes, state_.history), 0)
@@ -207,6 +211,7 @@ void EpochMember::apply_state(EpochState state) {
                               state_.is_placement_outdated != previous.is_placement_outdated ||
                               state_.is_membership_committed != previous.is_membership_committed ||
                               state_.metadata_store.version != previous.metadata_store.version ||
+                              state_.degradation_message != previous.degradation_message ||
                               state_.missing_copy_message != previous.missing_copy_message;
   if (rank_ == 0 || (!node_.config.has_launcher && (state_.is_acknowledged || is_released()) && has_new_status))
     node_.host.emit_event(create_status());
@@ -231,7 +236,7 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) handle_heartbeat(*heartbeat);
   } else if (const auto child = children_.find(peer); child != children_.end()) {
     end_silence(child->second.silence);
-    if (const auto* subtree = std::get_if<SubtreeState>(&message)) child->second.subtree = *subtree;
+    if (const auto* subtree = std::get_if<SubtreeState>(&message)) handle_subtree(peer, child->second, *subtree);
     if (const auto* relay = std::get_if<Relay>(&message)) {
       const auto* ids = std::get_if<ProcessIds>(&relay->content);
       ids != nullptr ? add_process_ids(*ids) : handle_relay(*relay);
@@ -254,7 +259,22 @@ Failure EpochMember::verify_failure(NodeId reporter, const Failure& failure) con
           failure.detection_time};
 }
 
+void EpochMember::handle_subtree(NodeId peer, Child& child, const SubtreeState& subtree) {
+  if (subtree.heartbeat_time != child.subtree.heartbeat_time &&
+      node_.get_time() - subtree.heartbeat_time - subtree.heartbeat_age > max_heartbeat_round_trip_time &&
+      node_.config.get_node(peer).host != node_.config.get_node(node_.config.id).host) {
+    node_.health.request_link_tests();
+    health_request_.link_test_nodes.push_back(peer);
+  }
+  child.subtree = subtree;
+}
+
 void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
+  heartbeat_arrival_time_ = node_.get_time();
+  if (std::ranges::count(heartbeat.health_request.link_test_nodes, node_.config.id) != 0)
+    node_.health.request_link_tests();
+  health_request_.is_run_stalled = heartbeat.health_request.is_run_stalled;
+  health_request_.is_checkpoint_late = heartbeat.health_request.is_checkpoint_late;
   parent_heartbeat_time_ = heartbeat.time;
   node_.advance_run_time(heartbeat.run_time);
   run_heartbeat_delay_ = heartbeat.heartbeat_delay;
@@ -370,9 +390,11 @@ void EpochMember::forward_failure(const Failure& failure) {
 }
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
-  node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
-                                              printed_line_count_, node_.state.task_position, run_heartbeat_delay_,
-                                              node_.get_run_time().value_or(Duration::zero()), has_checkpoints_});
+  node_.peers.send(get_child_ids(),
+                   Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested, printed_line_count_,
+                             node_.state.task_position, run_heartbeat_delay_,
+                             node_.get_run_time().value_or(Duration::zero()), has_checkpoints_, health_request_});
+  health_request_.link_test_nodes.clear();
 }
 
 void EpochMember::end_silence(Silence& silence) {
@@ -405,6 +427,7 @@ void EpochMember::handle_tick() {
   }
   program_ ? program_->handle_tick() : probe_former_neighbours();
   send_heartbeat(true, false);
+  node_.health.handle_tick(start_.active_nodes, state_, health_request_);
   if (parent_) report_to_parent(true);
 }
 
@@ -430,6 +453,8 @@ SubtreeState EpochMember::aggregate_subtree() const {
     total.progress.directory_hash = node_.hash_directories();
   }
   total.heartbeat_delay = node_.timeout.get_own_delay();
+  total.heartbeat_age = node_.get_time() - heartbeat_arrival_time_;
+  total.health = node_.health.get_report();
   for (const auto& [id, child] : children_) {
     total.heartbeat_delay = std::max(total.heartbeat_delay, child.subtree.heartbeat_delay);
     if (!child.is_spare) merge_subtree(total, child.subtree);
@@ -518,6 +543,7 @@ RunStatus EpochMember::create_status() const {
   status.state = parent_ || awaited_process_id_count_ == 0 ? "running" : "starting";
   const SubtreeProgress progress = aggregate_subtree().progress;
   status.message = progress.storage_status.empty() ? progress.storage_progress : progress.storage_status;
+  if (status.message.empty()) status.message = state_.degradation_message;
   if (!state_.missing_copy_message.empty()) {
     status.state = "recovering";
     status.message = state_.missing_copy_message;

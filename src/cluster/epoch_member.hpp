@@ -107,6 +107,8 @@ class EpochMember {
   /// The count that the children were told.
   [[nodiscard]] std::uint64_t get_printed_line_count() const { return printed_line_count_; }
   void announce_printed_lines(std::uint64_t line_count);
+  /// The following heartbeats carry `request`.
+  void set_health_request(HealthRequest request) { health_request_ = std::move(request); }
   /// Sends a heartbeat that the children answer at once.
   void request_replies() { send_heartbeat(false, true); }
 
@@ -115,6 +117,7 @@ class EpochMember {
   /// Returns `failure`, or one whose suspect is `reporter`.
   [[nodiscard]] Failure verify_failure(NodeId reporter, const Failure& failure) const;
   void handle_heartbeat(const Heartbeat& heartbeat);
+  void handle_subtree(NodeId peer, Child& child, const SubtreeState& subtree);
   void handle_relay(const Relay& relay);
   void flush_diagnostics();
   void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time);
@@ -144,6 +147,8 @@ class EpochMember {
   Silence parent_silence_;
   Duration run_heartbeat_delay_{0};
   Duration parent_heartbeat_time_{0};
+  Duration heartbeat_arrival_time_{0};
+  HealthRequest health_request_;  ///< For the next heartbeat.
   std::optional<SubtreeProgress> reported_progress_;
   /// Those of a subtree share a message, since the exit waits for the coordinator to receive all of them.
   std::vector<Diagnostics> unsent_diagnostics_;

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/culprits.hpp"
 #include "cluster/failure_domains.hpp"
 #include "cluster/shared_options.hpp"
 #include "cluster/state_file.hpp"
@@ -218,10 +219,12 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
   bool is_fitness_required = true;
   const auto is_excluded = [&](const auto& entry) {
     return std::ranges::count(excluded_nodes, entry.first) != 0 ||
+           start.state.history.degraded_nodes.contains(entry.first) ||
            (is_fitness_required && start.state.history.unfit_nodes.contains(entry.first)) ||
            start.state.history.is_leaving({entry.first, entry.second.incarnation});
   };
   if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
+  if (std::ranges::all_of(promises, is_excluded)) start.state.history.degraded_nodes.clear();
   if (std::ranges::all_of(promises, is_excluded)) is_fitness_required = false;
   if (std::ranges::all_of(promises, is_excluded)) start.state.history.departures.clear();
   const std::size_t available_count = promises.size() - std::ranges::count_if(promises, is_excluded);
@@ -469,6 +472,10 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
   const auto& failure = quorum.summary.failure;
   quorum.is_suspect_current =
       failure && promises.contains(failure->suspect) && promises.at(failure->suspect).is_current;
+  if (auto group = choose_cut_group(config, promises); !group.empty()) {
+    quorum.history.degraded_nodes.merge(group);
+    quorum.is_suspect_current = false;
+  }
   // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
   if (quorum.is_suspect_current &&
       (failure->kind == Failure::Kind::link_silent || is_silence_mutual(promises, failure->suspect)))

@@ -60,6 +60,15 @@ bool is_node_of_run(const Node& node, const Redirect& redirect) {
   return run_id.empty() ? redirect.argument_hash == node.config.argument_hash : redirect.run_id == run_id;
 }
 
+/// The ends of the link of `failure`, if that may be one of many between two groups of machines.
+std::vector<NodeId> list_link_ends(const AgentConfig& config, const std::optional<Failure>& failure) {
+  constexpr std::size_t min_machine_count = 5;  // Two on each side, and the candidate.
+  if (!failure || failure->kind != Failure::Kind::link_silent || !failure->reporter || config.is_local ||
+      config.list_storage_peers().front().machine_count < min_machine_count)
+    return {};
+  return {*failure->reporter, failure->suspect};
+}
+
 }  // namespace
 
 EpochSearch::EpochSearch(Node& node) : node_(node) {
@@ -122,7 +131,7 @@ ProbeResponse EpochSearch::create_response() const {
           // The other nodes of this machine may have saved states since this agent has started.
           node_.is_current && node_.state_scope == StateScope::machine ? StateScope::node : node_.state_scope,
           config_.shared_argument_hash, node_.coordinator_epoch, config_.failure_domain, node_.stored_membership,
-          node_.exits};
+          node_.exits, node_.health.list_unreachable_nodes()};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -222,6 +231,7 @@ void EpochSearch::handle_probe(NodeId peer, const Probe& probe) {
   if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
   if (peer != config_.id) probe_expiry_time_ = node_.get_time() + config_.failure_timeout * 3 / 4;
   node_.check_metadata_store_member();
+  node_.health.test_reachability(probe.link_ends);
   if (node_.state_file.get_error().empty()) node_.peers.send(peer, create_response());
 }
 
@@ -309,7 +319,9 @@ std::optional<EpochPlan> EpochSearch::advance_election() {
   const NodeState& state = node_.state;
   if (!election_ && node_.get_time() >= election_time_) {
     const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
-    election_.emplace(node_, Probe{failed_epoch, true, state.command_end, node_.is_current ? state.history.run_id : ""},
+    election_.emplace(node_,
+                      Probe{failed_epoch, true, state.command_end, node_.is_current ? state.history.run_id : "",
+                            list_link_ends(config_, failure_)},
                       expected_nodes_, start_time_);
   }
   if (!election_) return std::nullopt;

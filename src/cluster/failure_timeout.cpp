@@ -36,7 +36,7 @@ std::uint32_t FailureTimeout::get_tick_count() const {
                                          ? std::max<std::size_t>(1, config_.core_percent * initial_count / node_count_)
                                          : config_.core_percent;
   // Many agents that share cores have more outliers. See journal/failure-detection.md.
-  const bool has_outliers = node_count_ > max_small_run_node_count && core_percent < 100;
+  const bool has_outliers = get_node_count() > max_small_run_node_count && core_percent < 100;
   const std::uint32_t min_count = (has_outliers ? 3 : 2) * std::max(1U, min_reliable_core_percent / core_percent);
   const auto measured_count = static_cast<std::uint32_t>(
       timeout_per_delay * std::max(own_delay_, remote_delay_) / config_.get_heartbeat_interval() + 1);

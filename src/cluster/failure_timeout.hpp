@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "cluster/agent_config.hpp"
@@ -16,7 +17,7 @@ class FailureTimeout {
 
   /// Returns to the maximum timeout, because the earlier delays no longer apply.
   void set_node_count(std::size_t node_count);
-  [[nodiscard]] std::size_t get_node_count() const { return node_count_; }
+  [[nodiscard]] std::size_t get_node_count() const { return std::max(node_count_, config_.nodes.size()); }
   /// `gap` is the time between two consecutive messages of one neighbour.
   void add_gap(Duration gap);
   /// `delay` is the highest get_own_delay() that this agent knows among the others.

@@ -45,6 +45,12 @@ class Program {
   virtual void confirm_printed_text() {}
 };
 
+/// A thread of the agent or of its descendants that waits for a file system.
+struct BlockedThread {
+  std::string process_name;
+  Duration duration{0};
+};
+
 /// A member of the metadata store. The destructor kills it and deletes its data.
 class MetadataStoreProcess {
  public:
@@ -125,6 +131,10 @@ class Host {
   /// While a pipe or a terminal has taken only a part of the pending lines, the index that follows that part. Otherwise
   /// 0.
   virtual std::uint64_t get_written_line_count() { return 0; }
+  /// The one that has waited longest, counted from the first call that has found it.
+  virtual std::optional<BlockedThread> find_blocked_thread() { return std::nullopt; }
+  /// The bytes that this machine has sent and received so far.
+  virtual std::uint64_t read_link_traffic() { return 0; }
   /// Whether the agent has received SIGTERM.
   virtual bool is_termination_requested() = 0;
   /// Does nothing unless an agent without a launcher has received SIGINT. Then it waits for the emitted lines, calls

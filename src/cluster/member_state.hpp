@@ -8,7 +8,7 @@ namespace reprise::cluster {
 enum class MemberState : std::uint8_t {
   active,
   spare,
-  excluded,          ///< A spare that gets no rank. See RunHistory::excluded_nodes and unfit_nodes.
+  excluded,          ///< A spare that gets no rank. See RunHistory::is_excluded().
   handing_over,      ///< It is leaving, and still has a rank.
   providing_copies,  ///< It is leaving, and serves its copies as a spare until they are rebuilt.
   released,          ///< The run does not need its disk, so its agent exits.

@@ -18,6 +18,7 @@
 #include "checkpoint/run_identity.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/printed_lines.hpp"
+#include "cluster/symptom.hpp"
 #include "supervision/agent_link.hpp"
 
 namespace reprise::cluster {
@@ -106,6 +107,9 @@ struct RunHistory : RunIdentity {
   std::vector<NodeId> excluded_nodes;
   /// The spares on which the program fails, with the cause. They get a rank only if no other node is left.
   std::map<NodeId, std::string> unfit_nodes;
+  /// The nodes that would delay the run. They get a rank only if no other node is left. See NodeExcluder.
+  std::map<NodeId, Exclusion> degraded_nodes;
+  std::map<NodeId, std::uint32_t> exclusion_counts;  ///< How often each node has been among those.
   /// The reporter and the suspect of the latest silent link, if that has excluded the suspect.
   std::optional<std::pair<NodeId, NodeId>> last_cut;
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
@@ -172,7 +176,7 @@ struct RunHistory : RunIdentity {
   }
   /// Whether `node` serves only as a spare.
   [[nodiscard]] bool is_excluded(NodeId node) const {
-    return std::ranges::count(excluded_nodes, node) != 0 || unfit_nodes.contains(node);
+    return std::ranges::count(excluded_nodes, node) != 0 || unfit_nodes.contains(node) || degraded_nodes.contains(node);
   }
   [[nodiscard]] bool is_leaving(const Member& member) const {
     const auto entry = departures.find(member.node);
@@ -333,7 +337,8 @@ struct Probe {
   std::uint64_t failed_epoch = 0;  ///< The sender knows that this epoch and all lower ones have ended.
   bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
   CommandEnd command_end{};
-  std::string run_id{};  ///< Set if the sender has been in an epoch since it started.
+  std::string run_id{};             ///< Set if the sender has been in an epoch since it started.
+  std::vector<NodeId> link_ends{};  ///< Of a broken link. See HealthMonitor::test_reachability().
 };
 /// Whose saved states a restarted agent's state stands for.
 enum class StateScope : std::uint8_t {
@@ -375,6 +380,7 @@ struct ProbeResponse {
   std::string failure_domain{};            ///< See AgentConfig.
   StoredMembership stored_membership{};    ///< See Node.
   ObservedExits exits{};
+  std::vector<NodeId> unreachable_nodes{};  ///< Among Probe::link_ends.
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -451,6 +457,7 @@ struct EpochState {
   bool is_membership_committed = false;  ///< A quorum has saved `history.membership` in this epoch.
   /// Machines or failure domains have been added, which the programs of this epoch do not consider for their copies.
   bool is_placement_outdated = false;
+  std::string degradation_message{};  ///< Names a degraded node, for the status.
   /// The spare whose disk has the outputs that rank 0 lacks. It gets that rank at the next handover.
   std::optional<Member> output_holder{};
   bool are_standbys_outdated = false;  ///< The previous epoch has ended with Failure::Kind::standby_outdated.
@@ -478,6 +485,7 @@ struct Heartbeat {
   Duration heartbeat_delay{0};   ///< The highest FailureTimeout::get_own_delay() of the epoch.
   Duration run_time{0};          ///< See Node::advance_run_time().
   bool has_checkpoints = false;  ///< They are automatic, or the program has begun one in this epoch.
+  HealthRequest health_request{};
 };
 enum class StandbyState : std::uint8_t {
   starting,
@@ -520,6 +528,8 @@ struct SubtreeState {
   Duration heartbeat_delay{0};                                   ///< The highest of any node.
   Duration checkpoint_cost{0};                                   ///< The sum over the nodes.
   std::vector<std::pair<NodeId, std::int32_t>> load_percents{};  ///< Of the active nodes that know theirs.
+  Duration heartbeat_age{0};                                     ///< The time since the arrival of that Heartbeat.
+  HealthReport health{};
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {

@@ -153,6 +153,7 @@ std::vector<StoragePeer> Node::list_storage_peers(const std::vector<Member>& mem
     StoragePeer& peer = member_peers.emplace_back(storage_peers_.at(member.node));
     peer.is_leaving = history.is_leaving(member);
     peer.incarnation = member.incarnation;
+    peer.is_degraded = history.degraded_nodes.contains(member.node);
   }
   std::size_t unlabeled_count = 0;
   for (NodeId node = 0; node < count_nodes(config, history.membership); ++node)

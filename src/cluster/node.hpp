@@ -6,6 +6,7 @@
 #include "cluster/checkpoint_schedule.hpp"
 #include "cluster/failure_timeout.hpp"
 #include "cluster/fitness.hpp"
+#include "cluster/health_monitor.hpp"
 #include "cluster/host.hpp"
 #include "cluster/metadata_store_driver.hpp"
 #include "cluster/peers.hpp"
@@ -117,6 +118,7 @@ class Node {
   std::optional<Duration> failure_interval;  ///< Between the last two values of `failure_time`.
   StandbyPool standbys{host, platform.get_clock()};
   Fitness fitness;
+  HealthMonitor health{*this};
 
  private:
   void start_storage_server();

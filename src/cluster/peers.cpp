@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/codec.hpp"
+#include "cluster/link_tester.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -24,7 +25,8 @@ Credentials create_credentials(const AgentConfig& config) {
 }
 
 Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
-    : config_(config),
+    : platform_(platform),
+      config_(config),
       endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent))) {}
 
 void Peers::send(NodeId peer, const Message& message) { send(std::vector{peer}, message); }
@@ -68,6 +70,10 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
   const auto outgoing = outgoing_.find(event.connection);
   const bool is_incoming = outgoing == outgoing_.end();
   const NodeId peer = is_incoming ? event.peer_index : outgoing->second;
+  if (event.kind == ConnectionEvent::Kind::frame && event.frame_type == echo_frame_type) {
+    endpoint_.send(event.connection, create_echo(platform_, event.data), echo_frame_type);
+    return std::nullopt;
+  }
   // From notify_silent_nodes(), whose connections must not replace those of an agent on its node.
   if (peer == any_node && event.kind == ConnectionEvent::Kind::frame)
     return Delivery{config_.id, decode<Message>(event.data)};

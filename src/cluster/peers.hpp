@@ -54,6 +54,7 @@ class Peers {
   void send_frame(NodeId peer, const std::string& frame);
   std::optional<Delivery> handle_event(const ConnectionEvent& event);
 
+  Platform& platform_;
   const AgentConfig& config_;
   Endpoint endpoint_;
   std::map<NodeId, Link> links_;             ///< The connection that carries messages to each peer.

@@ -180,7 +180,8 @@ bool has_shared_state(Disk& disk, const AgentConfig& config, const NodeState& st
 }
 
 StateFile::StateFile(Platform& platform, const AgentConfig& config, std::function<void()> wake)
-    : disk_(platform.get_disk()),
+    : clock_(platform.get_clock()),
+      disk_(platform.get_disk()),
       config_(config),
       wake_(std::move(wake)),
       monitor_(platform.create_monitor()),
@@ -214,6 +215,20 @@ bool StateFile::is_saved(std::uint64_t version) {
   return saved_version_ >= version;
 }
 
+StateFile::WriteTimes StateFile::get_write_times() {
+  const std::scoped_lock lock(*monitor_);
+  WriteTimes times = write_times_;
+  (is_writing_ ? times.pending : times.idle_time) = clock_.get_time() - write_time_;
+  return times;
+}
+
+void StateFile::record_write_time() {
+  const std::scoped_lock lock(*monitor_);
+  const Duration now = clock_.get_time();
+  write_times_ = {write_times_.last, now - std::exchange(write_time_, now)};
+  is_writing_ = false;
+}
+
 std::string StateFile::get_error() {
   const std::scoped_lock lock(*monitor_);
   return error_;
@@ -238,6 +253,8 @@ void StateFile::write_states() {
     const NodeState state = state_;
     const std::uint64_t version = version_;
     const bool needs_shared_copy = required_version_ > saved_version_;
+    is_writing_ = true;
+    write_time_ = clock_.get_time();
     lock.unlock();
     std::string error;
     try {
@@ -247,6 +264,7 @@ void StateFile::write_states() {
     }
     lock.lock();
     error_ = error;
+    is_writing_ = false;
     is_writing_shared_copy_ = false;
     if (error.empty()) {
       saved_version_ = version;
@@ -267,6 +285,7 @@ void StateFile::write_state(const NodeState& state) {
   for (const char* name : state_copy_names) overwrite_copy(disk_, node_directory / name, text);
   if (!is_directory_synced_) disk_.sync_directory(config_.directory);
   is_directory_synced_ = true;
+  record_write_time();
   // A periodic write must not need space in the shared directory.
   if (config_.shared_directory.empty() || state.rank != 0 || text == shared_text_) return;
 

@@ -46,6 +46,14 @@ class StateFile {
   /// Writes the last state again, to test the disk. Returns a version as save_state() does.
   std::uint64_t repeat_write();
   bool is_saved(std::uint64_t version);
+  struct WriteTimes {
+    Duration previous{0};  ///< Of the write before the last one.
+    Duration last{0};
+    Duration pending{0};
+    Duration idle_time{0};
+  };
+  /// Those of the node's own directory.
+  WriteTimes get_write_times();
   /// Why the last write failed or that it hangs, or an empty string. A failed write is retried.
   std::string get_error();
   /// Call once in each heartbeat interval. Returns whether no write has succeeded for so long that the disk may have
@@ -56,6 +64,9 @@ class StateFile {
   void write_states();
   void write_state(const NodeState& state);
 
+  void record_write_time();
+
+  Clock& clock_;
   Disk& disk_;
   const AgentConfig& config_;
   std::function<void()> wake_;
@@ -68,6 +79,9 @@ class StateFile {
   std::uint32_t tick_count_ = 0;  ///< Since a write last succeeded or ended an idle period. Pauses do not count.
   /// That write has no timeout, since any other coordinator would need the same directory.
   std::atomic<bool> is_writing_shared_copy_ = false;
+  WriteTimes write_times_;
+  bool is_writing_ = false;
+  Duration write_time_ = clock_.get_time();  ///< When `is_writing_` last changed.
   bool is_closing_ = false;
   bool is_directory_synced_ = false;  ///< Used by the background thread only.
   std::string shared_text_;           ///< Of the last shared copy. Used by that thread only.

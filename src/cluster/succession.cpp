@@ -80,10 +80,10 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   std::vector<NodeId> replaced_nodes;
   for (const Member& member : request.active_nodes) {
     const bool is_lost = is_node_lost && member.node == failure.suspect;
-    const bool is_leaving =
-        state.history.is_leaving(member) && !(member == request.active_nodes[0] && must_keep_rank_zero);
+    const bool is_leaving = (state.history.is_leaving(member) || state.history.degraded_nodes.contains(member.node)) &&
+                            !(member == request.active_nodes[0] && must_keep_rank_zero);
     if (is_lost || is_leaving) replaced_nodes.push_back(member.node);
-    // A leaving node keeps its vote and provides its copies.
+    // A leaving or degraded node keeps its vote and provides its copies.
     if (!is_lost && is_leaving) request.spares.push_back(member);
   }
   return replace_active_nodes(config, state.history, std::move(request), replaced_nodes);

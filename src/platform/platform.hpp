@@ -48,6 +48,8 @@ class Platform {
   virtual std::unique_ptr<Thread> start_thread(std::function<void()> body) = 0;
   /// From now on, the calling thread gets little time on a core that other threads need.
   virtual void lower_thread_priority() {}
+  /// The total time for which the calling thread has waited for a core, or 0 if that is unknown.
+  virtual Duration measure_scheduling_delay() { return {}; }
   virtual std::unique_ptr<Monitor> create_monitor() = 0;
   /// Cryptographically secure, except in the simulator.
   virtual std::string generate_random_bytes(std::size_t size) = 0;

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <condition_variable>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -50,6 +51,12 @@ class SystemPlatform final : public Platform {
   }
   // On Linux, the nice value belongs to a thread.
   void lower_thread_priority() override { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 15); }
+  Duration measure_scheduling_delay() override {
+    Duration::rep cpu_nanoseconds = 0;
+    Duration::rep delay_nanoseconds = 0;
+    std::ifstream("/proc/thread-self/schedstat") >> cpu_nanoseconds >> delay_nanoseconds;
+    return Duration(delay_nanoseconds);
+  }
   std::unique_ptr<Monitor> create_monitor() override { return std::make_unique<SystemMonitor>(); }
   std::string generate_random_bytes(std::size_t size) override {
     std::string bytes(size, '\0');

@@ -118,6 +118,21 @@ ThreadActivity read_thread_activity(pid_t pid) {
   return activity;
 }
 
+std::vector<std::pair<pid_t, std::uint64_t>> list_file_system_waits(pid_t pid) {
+  constexpr std::string_view label = "\nvoluntary_ctxt_switches:";
+  std::vector<std::pair<pid_t, std::uint64_t>> threads;
+  for (const fs::path& thread : list_entries(pid, "task")) {
+    const char state = read_status_file(thread / "stat").state;
+    // Unlike other file systems, FUSE waits interruptibly.
+    if (state != 'D' && !(state == 'S' && read_process_file(thread / "wchan").starts_with("request_wait_answer")))
+      continue;
+    const std::string status = read_process_file(thread / "status");
+    if (const std::size_t offset = status.find(label); offset != std::string::npos)
+      threads.emplace_back(std::stoi(thread.filename()), std::stoull(status.substr(offset + label.size())));
+  }
+  return threads;
+}
+
 std::optional<ProcessDescriptor> read_process_descriptor(pid_t pid, int number) {
   std::string link = fmt::format("/proc/{}/fd/{}", pid, number);
   struct stat link_status {};

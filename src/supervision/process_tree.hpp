@@ -38,6 +38,8 @@ struct ThreadActivity {
   bool has_timer = false;  ///< Some thread is in sleep().
 };
 ThreadActivity read_thread_activity(pid_t pid);
+/// The id and the number of context switches of each thread of `pid` that waits for a disk, a file server or FUSE.
+std::vector<std::pair<pid_t, std::uint64_t>> list_file_system_waits(pid_t pid);
 
 struct ProcessDescriptor {
   int number = 0;

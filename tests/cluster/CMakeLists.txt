@@ -4,7 +4,7 @@ foreach(program step_program counter_program)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 
-reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp fast_recovery_test.cpp
+reprise_add_test(cluster_logic_test SOURCES culprits_test.cpp epoch_plan_test.cpp fast_recovery_test.cpp
                  output_tracker_test.cpp state_file_test.cpp
                  failure_domains_test.cpp spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
                  LIBRARIES reprise_cluster LABEL sanitize GROUP cluster_logic_tests)

@@ -23,12 +23,14 @@
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/end_notifier_process.hpp"
 #include "cluster/system/etcd.hpp"
+#include "cluster/system/machine_activity.hpp"
 #include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
 #include "platform/resolver.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -176,7 +178,11 @@ class SystemHost final : public Host {
   void send_file_notes(const std::function<void(std::string)>& send) override { writer_notes_.send_notes(send); }
   void merge_file_notes(std::string_view notes) override { writer_notes_.merge_notes(notes); }
 
+  std::optional<BlockedThread> find_blocked_thread() override { return thread_scanner_.scan_threads(); }
+  std::uint64_t read_link_traffic() override { return read_interface_traffic(); }
+
   std::optional<MembershipRequest> take_membership_request() override {
+    has_agent_run_ = true;
     const std::scoped_lock lock(pending_request.mutex);
     if (pending_request.requests.empty()) return std::nullopt;
     MembershipRequest request = std::move(pending_request.requests.front());
@@ -230,9 +236,10 @@ class SystemHost final : public Host {
     std::array<pollfd, 3> sources{pollfd{termination_signals_.get(), POLLIN, 0},
                                   pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLRDHUP, 0},
                                   pollfd{interrupt_signal_.get(), POLLIN, 0}};
-    while (true) {
+    for (BlockedThreadScanner scanner;;) {
       const int ready_count = poll(sources.data(), sources.size(), heap_trim_interval_milliseconds);
       if (ready_count == 0) malloc_trim(0);
+      if (is_termination_requested_) exit_if_blocked(scanner);
       if (ready_count <= 0) continue;
       signalfd_siginfo received{};
       if (sources[1].revents != 0 || sources[2].revents != 0 ||
@@ -248,6 +255,18 @@ class SystemHost final : public Host {
     while (is_interrupted_ && wake_agent() && clock.get_time() < deadline)
       clock.sleep_for(std::chrono::milliseconds(10));
     exit_process(sources[1].revents != 0);
+  }
+
+  /// Ends a terminated agent whose event loop or clean-up waits for a hung file system. It touches no file.
+  void exit_if_blocked(BlockedThreadScanner& scanner) {
+    if (has_agent_run_.exchange(false)) scanner = {};
+    const std::optional<BlockedThread> thread = scanner.scan_threads();
+    if (!thread || thread->duration < get_file_system_timeout(config_.agent)) return;
+    write_all(STDERR_FILENO, "reprise: node " + std::to_string(config_.agent.id) +
+                                 " exits without its clean-up, because " + thread->process_name +
+                                 " waits for a file system that does not answer\n");
+    for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
+    std::_Exit(stopped_exit_status);
   }
 
   [[noreturn]] void exit_process(bool is_input_closed) {
@@ -291,6 +310,8 @@ class SystemHost final : public Host {
   std::future<void> deletion_;
   std::atomic<bool> is_interrupted_ = false;  ///< By SIGINT, without a launcher.
   std::atomic<bool> is_termination_requested_ = false;
+  std::atomic<bool> has_agent_run_ = false;  ///< Its event loop, since the last exit_if_blocked().
+  BlockedThreadScanner thread_scanner_;
   std::mutex wake_mutex_;
   std::function<void()> wake_;
   files::WriterNotes writer_notes_{[this] { wake_agent(); }};

@@ -1,0 +1,86 @@
+#include "cluster/link_history.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace reprise::cluster {
+namespace {
+
+/// TCP's shortest retransmission timeout. A test without losses takes so long at about 30 Mbit/s.
+constexpr Duration slow_test_duration = std::chrono::milliseconds(200);
+constexpr Duration fast_test_duration = slow_test_duration / 2;
+constexpr std::size_t kept_test_count = 4;
+constexpr Duration max_test_age = std::chrono::seconds(15);
+
+}  // namespace
+
+std::ptrdiff_t LinkHistory::Partner::count_tests(Duration min_duration, std::size_t newest_count) const {
+  return std::count_if(durations.begin(), durations.begin() + std::min(newest_count, durations.size()),
+                       [&](Duration duration) { return duration >= min_duration; });
+}
+
+void LinkHistory::add_result(const LinkTester::Result& result, Duration time) {
+  const auto entry = partners_.find(result.peer);
+  if (entry == partners_.end()) return;
+  Partner& partner = entry->second;
+  partner.test_time = time;
+  const bool is_slow = result.duration >= slow_test_duration;
+  if (!is_slow && !result.is_complete) return;  // The peer's agent has ended, or this one had no core.
+  if (is_slow && partner.count_tests(slow_test_duration, kept_test_count) == 0) partner.first_slow_time = time;
+  if (is_slow) partner.last_slow_time = time;
+  partner.durations.push_front(result.duration);
+  if (partner.durations.size() > kept_test_count) partner.durations.pop_back();
+}
+
+void LinkHistory::set_partners(const std::vector<NodeId>& partners, Duration time) {
+  std::erase_if(partners_, [&](const auto& entry) {
+    return std::ranges::count(partners, entry.first) == 0 || entry.second.test_time < time - max_test_age;
+  });
+  for (const NodeId partner : partners) partners_[partner];
+}
+
+std::optional<NodeId> LinkHistory::choose_partner() const {
+  const auto entry = std::ranges::min_element(partners_, {}, [](const auto& other) { return other.second.test_time; });
+  return entry == partners_.end() ? std::nullopt : std::optional(entry->first);
+}
+
+bool LinkHistory::has_slow_tests() const {
+  return std::ranges::count_if(std::views::values(partners_), [](const Partner& partner) {
+           return partner.count_tests(slow_test_duration, 2) != 0;
+         }) >= 2;
+}
+
+bool LinkHistory::has_recovered() const {
+  return 2 * std::ranges::count_if(std::views::values(partners_),
+                                   [](const Partner& partner) {
+                                     return partner.durations.size() >= 3 &&
+                                            partner.count_tests(slow_test_duration, 3) == 0;
+                                   }) >=
+         std::ssize(partners_);
+}
+
+void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& report) const {
+  bool is_suspect = partners_.size() >= 2;
+  bool is_confirmed = has_slow_tests();
+  std::size_t fast_partner_count = 0;
+  Duration duration = Duration::max();
+  for (const Partner& partner : std::views::values(partners_)) {
+    const std::ptrdiff_t count = partner.count_tests(fast_test_duration, kept_test_count);
+    is_suspect &= count != 0;
+    fast_partner_count += count == 0 && partner.durations.size() >= 2 ? 1 : 0;
+    is_confirmed &= partner.count_tests(slow_test_duration, kept_test_count) >= 2;
+    duration = std::min(duration, partner.last_slow_time - partner.first_slow_time);
+  }
+  if (!is_suspect) {
+    // A lossy link passes single tests by chance.
+    if (fast_partner_count != 0 && 2 * fast_partner_count >= partners_.size()) report.fast_link_nodes.push_back(node);
+    return;
+  }
+  Symptom& symptom = report.symptoms.emplace_back(Symptom{node, Degradation::slow_link, "", duration});
+  if (is_confirmed && duration >= min_duration)
+    symptom.description = fmt::format("its link is slow or loses packets, in tests with {} machines", partners_.size());
+}
+
+}  // namespace reprise::cluster

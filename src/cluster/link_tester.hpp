@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "checkpoint/job_queue.hpp"
+#include "network/endpoint.hpp"
+
+namespace reprise::cluster {
+
+/// An agent answers a frame of this type from a LinkTester with create_echo().
+inline constexpr std::uint8_t echo_frame_type = 3;
+std::string create_echo(Platform& platform, std::string_view frame);
+
+/// Times round trips to other agents on a background thread. It has its own connections, so a link that drops large
+/// packets delays no heartbeat.
+class LinkTester {
+ public:
+  struct Result {
+    NodeId peer = 0;
+    Duration duration{0};  ///< Without the time for which either end has waited for a core.
+    bool is_complete = false;
+  };
+
+  LinkTester(Platform& platform, Credentials credentials);
+  ~LinkTester();
+
+  /// Times `round_trip_count` echoes of 32 KiB, after one that opens the connection. Requires !is_busy().
+  void start_test(NodeId peer, const Address& address, int round_trip_count, Duration timeout);
+  /// True from start_test() until take_result() has returned the result.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  std::optional<Result> take_result();
+
+ private:
+  Result run_test(NodeId peer, const Address& address, int round_trip_count, Duration timeout);
+  /// Returns the peer's Platform::measure_scheduling_delay(), or nothing if no echo arrives until `deadline`.
+  std::optional<Duration> exchange_frame(ConnectionId connection, Duration deadline);
+
+  Platform& platform_;
+  bool is_busy_ = false;
+  std::atomic<bool> is_cancelled_ = false;
+  std::unique_ptr<Monitor> monitor_ = platform_.create_monitor();
+  std::optional<Result> result_;  ///< Guarded by monitor_.
+  // Used by the background thread.
+  Endpoint endpoint_;
+  std::map<NodeId, ConnectionId> connections_;
+  storage::JobQueue jobs_;
+};
+
+}  // namespace reprise::cluster
