@@ -67,6 +67,8 @@ INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
                          split_seeds({"attrition", "membership"}, 40, 5), format_range_name);
+INSTANTIATE_TEST_SUITE_P(DegradedSchedule, ClusterSimulationScheduleTest, split_seeds({"degraded"}, 30, 5),
+                         format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "simulation/cluster/absent_nodes.hpp"
+#include "simulation/cluster/degradations.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 #include "simulation/cluster/membership_faults.hpp"
 #include "simulation/cluster/staged_faults.hpp"
@@ -62,6 +63,16 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
     config.target_active_count = 1 + random.draw_integer(config.nodes.size());
     config.checkpoint_interval = random.draw_duration(1s, 4s);
   }
+  if (schedule == Schedule::degraded) {
+    config.nodes.resize(7 + random.draw_integer(4));
+    for (std::size_t node = 0; node < config.nodes.size(); ++node)
+      config.nodes[node] = {fmt::format("host{}", node), 7000};
+    config.target_active_count = config.nodes.size() - random.draw_integer(3);
+    config.checkpoint_interval = random.draw_duration(1s, 4s);
+    // A checkpoint waits for the issued tasks, which must fit the time limits of inject_degradation().
+    config.options.mean_fragment_length = 4;
+    config.options.window_size = 16;
+  }
   if (schedule >= Schedule::startup) enlarge_cluster(random, config);
   if (schedule == Schedule::rack) {
     if (random.draw_chance(0.5)) config.target_active_count = 1 + random.draw_integer(config.target_active_count);
@@ -72,7 +83,8 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
 
 /// Draws no random number, so that a seed keeps its faults.
 cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluster::AgentConfig config) {
-  config.is_failure_timeout_adaptive = seed % 2 == 0;
+  // An adaptive timeout takes a stall of a second for a failure.
+  config.is_failure_timeout_adaptive = seed % 2 == 0 && schedule != Schedule::degraded;
   config.is_checkpoint_interval_adaptive = seed % 5 == 0;
   if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
   constexpr std::array locations{OutputLocation::automatic, OutputLocation::coordinator, OutputLocation::local};
@@ -82,8 +94,8 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
-  const bool has_changes =
-      schedule == Schedule::attrition || schedule == Schedule::reclamation || has_random_changes(schedule);
+  const bool has_changes = schedule == Schedule::attrition || schedule == Schedule::reclamation ||
+                           schedule == Schedule::degraded || has_random_changes(schedule);
   Workload workload =
       generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
@@ -117,6 +129,7 @@ class Scenario {
                              config_.is_metadata_store_external ? "external" : "own"));
     if ((schedule_ == Schedule::rack || has_random_changes(schedule_)) && random_.draw_chance(0.5))
       assign_failure_domains(random_, cluster_);
+    if (schedule_ == Schedule::degraded) simulation_.get_network().use_fast_links();
     start_run(false);
     inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {
@@ -148,6 +161,7 @@ class Scenario {
   void inject_faults() {
     const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
         {Schedule::rollback, &inject_rollback_after_partition},
+        {Schedule::degraded, &inject_degradation},
         {Schedule::rack, &inject_correlated_losses},
         {Schedule::attrition, &inject_attrition},
         {Schedule::spare, &inject_pause_of_spares},

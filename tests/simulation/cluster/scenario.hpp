@@ -19,6 +19,7 @@ enum class Schedule {
   membership,  ///< See change_membership().
   churn,       ///< The same, with overlapping changes.
   reclamation,  ///< See reclaim_machines().
+  degraded,     ///< See inject_degradation().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().

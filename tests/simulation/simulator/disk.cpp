@@ -56,7 +56,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void sync() override {
-    disk_.wait_for_device(max_sync_time);
+    disk_.wait_for_sync();
     inode_->durable_content = inode_->content;
   }
 
@@ -114,7 +114,7 @@ std::vector<std::string> SimulatedDisk::list_directory(const Path& path) {
 }
 
 void SimulatedDisk::sync_directory(const Path& path) {
-  wait_for_device(max_sync_time);
+  wait_for_sync();
   const auto directory = get_directory(path);
   persist_operations([&](const std::vector<Link>& links) { return links.back().directory == directory; });
 }
@@ -192,6 +192,11 @@ void SimulatedDisk::lose_unsynced_writes() {
     if (scheduler_.draw_chance(0.5)) content.resize(inode.content.size());
     return content;
   }));
+}
+
+void SimulatedDisk::wait_for_sync() {
+  wait_for_device(max_sync_time);
+  if (sync_delay_ != Duration::zero()) scheduler_.sleep_for(sync_delay_);
 }
 
 void SimulatedDisk::wait_for_device(Duration maximum) {

@@ -39,6 +39,8 @@ class SimulatedDisk final : public Disk {
   void lose_unsynced_writes();
   /// While full, creating or extending a file fails with ENOSPC.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// Each sync takes this much longer.
+  void set_sync_delay(Duration delay) { sync_delay_ = delay; }
   /// `observer` runs in the renaming process, and must not block.
   void set_rename_observer(std::function<void(const Path& target)> observer) { rename_observer_ = std::move(observer); }
 
@@ -54,6 +56,7 @@ class SimulatedDisk final : public Disk {
   };
 
   void wait_for_device(Duration maximum = std::chrono::microseconds(200));
+  void wait_for_sync();
   void check_free_space(const Path& path) const;
   [[nodiscard]] std::shared_ptr<Inode> find_inode(const Path& path) const;
   [[nodiscard]] std::shared_ptr<Inode> get_directory(const Path& path) const;
@@ -68,6 +71,7 @@ class SimulatedDisk final : public Disk {
   std::shared_ptr<Inode> root_;
   std::vector<std::vector<Link>> unsynced_operations_;  ///< The links of one operation persist atomically.
   std::uint64_t last_sequence_ = 0;
+  Duration sync_delay_{0};
   bool is_full_ = false;
   std::function<void(const Path&)> rename_observer_;
 };

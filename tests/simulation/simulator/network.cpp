@@ -257,6 +257,22 @@ Duration SimulatedNetwork::draw_latency() {
   return scheduler_.draw_duration(20us, max_latency_);
 }
 
+void SimulatedNetwork::use_fast_links() {
+  max_latency_ = 500us;
+  buffer_bytes_ = std::size_t{256} << 10;
+}
+
+Duration SimulatedNetwork::draw_degradation_delay(const Stream& stream) {
+  Duration delay{0};
+  for (const auto& [host, degradation] : degraded_links_) {
+    if ((stream.host == host) == (stream.peer_address.host == host)) continue;
+    const auto [byte_time, loss_probability] = degradation;
+    delay += byte_time * static_cast<std::int64_t>(std::min(stream.unsent_bytes.size(), buffer_bytes_));
+    if (scheduler_.draw_chance(loss_probability)) delay += min_retransmission_timeout;
+  }
+  return delay;
+}
+
 void SimulatedNetwork::notify_poller(const Source& source) {
   if (source.poller_waiters) scheduler_.notify(*source.poller_waiters);
 }
@@ -264,7 +280,7 @@ void SimulatedNetwork::notify_poller(const Source& source) {
 void SimulatedNetwork::start_transmission(const std::shared_ptr<Stream>& stream, Duration extra_delay) {
   if (std::exchange(stream->is_transmitting, true)) return;
   stream->stalled_time += extra_delay;
-  scheduler_.schedule(draw_latency() + extra_delay, [this, stream] {
+  scheduler_.schedule(draw_latency() + extra_delay + draw_degradation_delay(*stream), [this, stream] {
     stream->is_transmitting = false;
     if (stream->error || transmit(*stream)) {
       stream->stalled_time = {};

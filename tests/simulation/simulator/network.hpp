@@ -19,6 +19,13 @@ class SimulatedNetwork {
   /// Drops the packets from `source` to `destination`, but not those in the other direction.
   void block_link(const std::string& source, const std::string& destination);
   void unblock_links();
+  /// Replaces the random latency and buffer size with those of a data centre. Call it before the first connection.
+  void use_fast_links();
+  /// Each transmission from or to `host` takes `byte_time` for each byte, and is lost with `loss_probability`.
+  void degrade_link(const std::string& host, Duration byte_time, double loss_probability) {
+    degraded_links_[host] = {byte_time, loss_probability};
+  }
+  void restore_links() { degraded_links_.clear(); }
   /// A host that is down sends nothing, not even a reset, and forgets its connections.
   void set_host_up(const std::string& host, bool is_up);
   /// Resets one random established connection between two hosts, as a middlebox might.
@@ -38,6 +45,7 @@ class SimulatedNetwork {
   class SourcePoller;
   class ProcessView;
 
+  Duration draw_degradation_delay(const Stream& stream);
   void notify_poller(const Source& source);
   void start_transmission(const std::shared_ptr<Stream>& stream, Duration extra_delay = {});
   /// Returns false if the packet or its acknowledgement was dropped.
@@ -53,6 +61,7 @@ class SimulatedNetwork {
   std::uint64_t packet_index_ = 0;
   std::set<std::uint64_t> corrupt_packet_indices_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, std::pair<Duration, double>> degraded_links_;
   std::set<std::string> down_hosts_;
   std::map<Address, std::shared_ptr<Backlog>> backlogs_;
   std::map<std::string, std::uint16_t> last_ports_;
