@@ -98,11 +98,19 @@ void count_execution(ReadWrite<Word> /*cells*/) {
   ++executed_count;
 }
 
+/// The limits of issuing follow the measured rate. By this clock it is the nominal one, however loaded the machine is.
+struct ExecutionClock final : Clock {
+  Duration get_time() override { return (executed_count + 1) * std::chrono::microseconds(500); }
+  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
+};
+
 /// The median number of tasks by which node 0's issuing leads execution, after `migration_count` early migrations.
 int measure_lead(std::uint64_t migration_count) {
   constexpr int step_count = 1500;
   ClusterConfig config = create_config(2);
-  config.configure_node = [=](NodeContext& context) {
+  ExecutionClock clock;
+  config.configure_node = [&](NodeContext& context) {
+    context.clock = &clock;
     context.transport = std::make_shared<SocketFreeTransport>(context.transport);
     context.choose_tile_map = [=](TileMap map) {
       if (map.get_version() < migration_count) map.set_homes(2, {map.get_home(1, 2), map.get_home(0, 2)});
