@@ -15,6 +15,7 @@ the bits in which their seeds differ exchange their hashes, and the checksum is 
 | 9 to 240 | The low bits of every 64-bit word that is loaded. The loads overlap unless the size is a multiple of 16 |
 
 **Fix.** Tiles of 1 to 3 bytes, and those of 8 or 16 bytes with several integers, hash the pair of their own hash and their index. The first tile keeps its hash, so that a field of one tile does too.
+So does a run that 0.7.0 or an earlier version has started.
 
 **Tried.** The same for all tiles of up to 240 bytes. That changed the checksum of `coastal`, which has tiles of 16 and of 64 to 112 bytes, and so that of
 every recorded run, and any comparison with an earlier version.

@@ -6,9 +6,13 @@ Case: dataflow-openmp-threads-keep-old-float-modes. Found by a model acting as a
 
 **Cause.** Only the worker got the modes of the launch. GCC's OpenMP threads keep those of their creation.
 
-**Fix.** When a task has other modes than its worker's previous one, an empty parallel region gives them to the team. The program's thread gives its own
-modes back when the runtime returns.
+**Fix.** When a task has other modes than its worker's previous one, `omp_pause_resource_all` ends the team, and the next region creates one with those modes.
+The program's thread does the same when the runtime returns.
 
-**Cost.** One comparison for each task. Nested teams, and threads beyond the default team size, are not reached.
+**Failed attempt.** An empty parallel region that set the modes. It started threads in programs that had none, so a forked child hung
+(engine-openmp-team-hangs-forked-child). It also reached the program's team only on nodes whose issuing thread had run a task
+(engine-openmp-modes-of-main-differ-between-nodes).
 
-**Test.** The case.
+**Cost.** One comparison for each task and each call of the backend. A change of the modes creates the threads again, without their `threadprivate` values.
+
+**Test.** The three cases.

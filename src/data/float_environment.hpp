@@ -8,13 +8,6 @@ using detail::apply_float_environment;
 using detail::FloatEnvironment;
 using detail::get_float_environment;
 
-/// The result of get_float_environment() in a new process.
-#if defined(__x86_64__)
-inline constexpr FloatEnvironment default_float_environment{0x037f1fa0};
-#else
-inline constexpr FloatEnvironment default_float_environment{};
-#endif
-
 /// Its destructor restores the floating-point environment that the thread had before its construction.
 class FloatEnvironmentScope {
  public:

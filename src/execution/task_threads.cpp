@@ -14,16 +14,11 @@ void limit_task_threads() {
   }
 }
 
-void change_team_environment(FloatEnvironment environment) {
-  team_environment.environment = environment;
-  // The runtimes of LLVM and Intel have this entry point of GCC's too.
-  const auto run_region =
-      reinterpret_cast<void (*)(void (*)(void*), void*, unsigned, unsigned)>(dlsym(RTLD_DEFAULT, "GOMP_parallel"));
+void release_team() {
+  constexpr int soft_pause = 1;  // omp_pause_soft
+  const auto pause_resources = reinterpret_cast<int (*)(int)>(dlsym(RTLD_DEFAULT, "omp_pause_resource_all"));
   const auto get_max_threads = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "omp_get_max_threads"));
-  if (run_region == nullptr || get_max_threads == nullptr || get_max_threads() == 1) return;
-  team_environment.has_team = true;
-  const FloatEnvironmentScope scope;
-  run_region([](void* modes) { apply_float_environment(*static_cast<FloatEnvironment*>(modes)); }, &environment, 0, 0);
+  if (pause_resources != nullptr && get_max_threads != nullptr && get_max_threads() > 1) pause_resources(soft_pause);
 }
 
 }  // namespace reprise

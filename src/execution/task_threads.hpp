@@ -9,29 +9,27 @@ namespace reprise {
 /// environment before main().
 void limit_task_threads();
 
-/// What this thread has last given to its OpenMP threads, which otherwise keep the modes of their creation.
-struct TeamEnvironment {
-  FloatEnvironment environment = default_float_environment;
-  bool has_team = false;
-};
-[[gnu::tls_model("initial-exec")]] inline constinit thread_local TeamEnvironment team_environment{};
+/// The modes with which this thread has created its OpenMP threads, if it has any. They keep those.
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local FloatEnvironment team_environment{};
 
-[[gnu::cold]] void change_team_environment(FloatEnvironment environment);
+/// Ends this thread's OpenMP threads, so that its next region creates them with its modes. It starts none, since a
+/// forked child would wait for them.
+[[gnu::cold]] void release_team();
 
-/// Gives `environment` to the threads of this thread's next OpenMP regions.
+/// `environment` is that of this thread.
 inline void apply_team_environment(FloatEnvironment environment) {
-  if (environment != team_environment.environment) [[unlikely]]
-    change_team_environment(environment);
+  if (environment == team_environment) [[likely]]
+    return;
+  team_environment = environment;
+  release_team();
 }
 
-/// The program's thread shares its OpenMP threads with the tasks that it runs. The destructor gives them the program's
-/// modes again.
+/// The program's thread shares its OpenMP threads with the tasks that it runs. After the destructor, they get the
+/// program's modes, whichever tasks those were.
 struct TeamEnvironmentScope {
   TeamEnvironmentScope() = default;
   TeamEnvironmentScope(const TeamEnvironmentScope&) = delete;
-  ~TeamEnvironmentScope() {
-    if (team_environment.has_team) apply_team_environment(get_float_environment());
-  }
+  ~TeamEnvironmentScope() { apply_team_environment(get_float_environment()); }
 };
 
 }  // namespace reprise

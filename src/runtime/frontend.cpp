@@ -17,6 +17,7 @@ std::atomic<std::uint64_t> IssueState::next_position = 0;
 Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::move(context)) {
   const RuntimeScope scope;
   const ServiceLock::Guard guard(service_lock);
+  team_environment = get_float_environment();
   state.frontend = this;
   state.cursor = &no_prediction;
   backend_ = this->context.options.is_sequential ? create_sequential_backend(*this) : create_parallel_backend(*this);

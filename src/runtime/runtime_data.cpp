@@ -69,11 +69,20 @@ void hash_elements(const TaskContext& context) {
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }
 
+/// A run keeps its hash, since the program may compare a checksum with one from before the upgrade.
+void hash_elements_as_version_07(const TaskContext& context) {
+  const std::span<std::byte> bytes = get_first_view_bytes(context);
+  const std::uint64_t hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), context.point);
+  context.set_result(std::as_bytes(std::span(&hash, 1)));
+}
+
 constexpr TaskType clear_task = define_internal_task("create_field", clear_elements);
 constexpr TaskType read_task = define_internal_task("read", read_elements, ElementType{});
 constexpr TaskType write_task = define_internal_task("write", write_elements);
 constexpr TaskType borrowing_write_task = define_internal_task("write", write_borrowed_elements);
 constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_elements, element_type_of<std::uint64_t>);
+constexpr TaskType version_07_hash_task =
+    define_internal_task("compute_checksum", hash_elements_as_version_07, element_type_of<std::uint64_t>);
 
 void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
   const std::uint32_t key = frontend.registry.find_subset_key(handle);
@@ -301,7 +310,8 @@ std::uint64_t Runtime::compute_checksum(CallSite site) {
     const Partition tiles = create_partition(std::span(sizes).subspan(1), site);
     const DynamicAccess access{field, tiles.get_tiles().handle, Privilege::read};
     const DynamicFuture tile_hashes =
-        launch_dynamic(hash_task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
+        launch_dynamic(frontend_->is_run_of_version_07 ? version_07_hash_task : hash_task,
+                       {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
     field_hashes.push_back(combine_futures(Reduction::sum, std::array{tile_hashes.get_header()}, site));
     destroy(tiles, site);
   }

@@ -14,7 +14,7 @@ using ::testing::Combine;
 using ::testing::HasSubstr;
 using ::testing::Values;
 
-/// ring_program.py has tiles of 3 bytes, whose hashes collided up to 0.7.0.
+/// ring_program.py has tiles of 3 bytes, whose hashes collided up to 0.7.0. Only a new run has the new ones.
 std::string update_checksum(std::string output) {
   const std::string_view released_checksum = "16855537820219581140";
   if (const std::size_t offset = output.find(released_checksum); offset != std::string::npos)
@@ -59,7 +59,7 @@ class ReleasedRun : public ::testing::TestWithParam<std::tuple<std::string, std:
   const std::string name = std::get<1>(GetParam());
   const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
   const fs::path fixtures = sources / version;
-  const std::string expected_output = update_checksum(read_file(fixtures / ("expected-" + name + ".txt")));
+  const std::string expected_output = read_file(fixtures / ("expected-" + name + ".txt"));
   TemporaryDirectory directory;
 };
 
@@ -79,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Version03, ReleasedRun,
                          get_program_name);
 
 TEST_P(ReleasedRun, ProgramPrintsTheSameValues) {
-  EXPECT_EQ(run_program({"--overwrite", "--workers", "2"}).standard_output, expected_output);
+  EXPECT_EQ(run_program({"--overwrite", "--workers", "2"}).standard_output, update_checksum(expected_output));
 }
 
 TEST_P(ReleasedRun, ResumePrintsExactlyTheRemainingLines) {

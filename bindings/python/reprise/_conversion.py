@@ -30,23 +30,26 @@ def convert_values(values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
 
 
 @functools.lru_cache(maxsize=256)
-def find_padding(dtype: np.dtype[Any]) -> NDArray[np.intp]:
-    """Returns the offsets of the bytes of an element that belong to no value."""
-    is_padding = np.full(dtype.itemsize, dtype.names is not None)
+def find_padding(dtype: np.dtype[Any], includes_gaps: bool) -> NDArray[np.intp]:
+    """Returns the offsets of the bytes of an element that belong to no value. A gap lies between members."""
+    is_padding = np.full(dtype.itemsize, includes_gaps and dtype.names is not None)
     if dtype.fields is not None:
         for member, offset, *_ in dtype.fields.values():
-            is_padding[offset + np.setdiff1d(np.arange(member.itemsize), find_padding(member))] = False
+            is_padding[offset:offset + member.itemsize] = False
+            is_padding[offset + find_padding(member, includes_gaps)] = True
     elif dtype.shape and dtype.itemsize != 0:
-        is_padding.reshape(-1, dtype.base.itemsize)[:, find_padding(dtype.base)] = True
+        is_padding.reshape(-1, dtype.base.itemsize)[:, find_padding(dtype.base, includes_gaps)] = True
     elif dtype.char in "gG" and np.finfo(dtype).nmant == X87_MANTISSA_BITS:
         floats = is_padding.reshape(-1, np.dtype(np.longdouble).itemsize)
         (floats if dtype.isnative else floats[:, ::-1])[:, X87_FLOAT_BYTES:] = True
     return np.flatnonzero(is_padding)
 
 
-def clear_padding(values: Any) -> Any:
+def clear_padding(values: Any, includes_gaps: bool = True) -> Any:
     """Returns an array or a scalar, or an array of it with zeros in its padding, which NumPy leaves undefined."""
-    if values.dtype.char not in "gGV" or values.dtype.hasobject or (offsets := find_padding(values.dtype)).size == 0:
+    if values.dtype.char not in "gGV" or values.dtype.hasobject:
+        return values
+    if (offsets := find_padding(values.dtype, includes_gaps)).size == 0:
         return values
     array = np.array(values, order="C")
     array.reshape(-1).view(np.uint8).reshape(-1, array.itemsize)[:, offsets] = 0

@@ -125,7 +125,8 @@ def encode_value(value: Any, futures: list[Future] | None = None, arrays: list[A
         name = "array" if value_type is np.ndarray else "scalar"
         if arrays is not None and name == "array":
             arrays.append(value)
-        return name, encode_dtype(value.dtype), value.shape, clear_padding(value).tobytes()
+        # The gaps of a selection of columns hold the other columns, and are in the digests of Reprise 0.7.0.
+        return name, encode_dtype(value.dtype), value.shape, clear_padding(value, includes_gaps=False).tobytes()
     if futures is not None and value_type is Field:
         return "field", value._handle, encode_exact_dtype(value.dtype)
     if futures is not None and value_type is Future:
