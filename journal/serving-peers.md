@@ -22,6 +22,8 @@ program's next call, and reports it to the agent after 2 s without one. The thre
 A first version let the thread report closed connections. A node that had called `exit(3)` then made the run kill rank 0 while that wrote its dump
 (core-early-exit-kills-slower-rank-0). Such a report now waits for the program's next call.
 
+The thread sanitizer found that the skew limiter read the registry at the end of a round. It now takes what it needs at the start.
+
 Futures were the hard part. The program counts handles inline, so the runtime now tests a flag that changes only under the lock. File calls read
 a published position instead of the scheduler, or a program that polls a file would keep the thread out.
 

@@ -10,6 +10,8 @@ namespace reprise {
 
 /// Serves the other nodes while the program is outside the runtime: its sends, credits, relays, collectives and
 /// barriers never wait for its next call. The thread takes over after 20 to 40 ms, and runs no task.
+///
+/// The program changes the Registry without the ServiceLock, so no handler of a message or of a collective may read it.
 class ServiceThread {
  public:
   /// `serve` gets the time since the takeover, and may block until Transport::wake(). Construct and destroy the object

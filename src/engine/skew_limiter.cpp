@@ -27,9 +27,11 @@ std::uint64_t get_max_tile_count(const Stream& stream) {
 }
 
 /// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
-std::uint64_t get_min_interval(const Stream& stream) {
-  return std::max<std::uint64_t>({32, stream.layout.node_count, get_max_tile_count(stream)});
+std::uint64_t get_min_interval(const Stream& stream, std::uint64_t max_tile_count) {
+  return std::max<std::uint64_t>({32, stream.layout.node_count, max_tile_count});
 }
+
+std::uint64_t get_min_interval(const Stream& stream) { return get_min_interval(stream, get_max_tile_count(stream)); }
 
 }  // namespace
 
@@ -57,6 +59,7 @@ bool SkewLimiter::should_bound_execution() {
 void SkewLimiter::start_round() {
   const bool is_fence = should_bound_execution();
   ++unblocked_round_count_;
+  if (stream_.layout.node_index == 0) max_tile_count_ = get_max_tile_count(stream_);
   if (intervals_.front() == 0) {
     engine_.get_executor().run_until([this] { return intervals_.front() != 0; });
     // Fences block every node, which costs nothing to one that still has operations.
@@ -94,11 +97,11 @@ std::uint64_t SkewLimiter::choose_interval(const Completion& round, bool is_ever
   const Duration duration = get_round_duration(stream_.layout.node_count, engine_.get_messenger().needs_socket_polls());
   if (!is_every_node_blocked && now != first_time)
     interval = std::min(interval, position_count * duration / (now - first_time));
-  const auto max_task_count = static_cast<double>(get_max_tile_count(stream_) * (duration / min_task_duration));
+  const auto max_task_count = static_cast<double>(max_tile_count_ * (duration / min_task_duration));
   if (max_task_count != 0 && task_position > first_task_position)
     interval =
         std::min(interval, position_count * max_task_count / static_cast<double>(task_position - first_task_position));
-  return std::max(get_min_interval(stream_), static_cast<std::uint64_t>(interval));
+  return std::max(get_min_interval(stream_, max_tile_count_), static_cast<std::uint64_t>(interval));
 }
 
 }  // namespace reprise

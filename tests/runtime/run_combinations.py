@@ -31,7 +31,12 @@ def list_descendants(pid: int) -> list[int]:
 
 
 def list_programs(launcher_pid: int, program: Path) -> list[int]:
-    return [pid for pid in list_descendants(launcher_pid) if os.path.realpath(f"/proc/{pid}/exe") == str(program)]
+    pids: list[int] = []
+    for pid in list_descendants(launcher_pid):
+        with contextlib.suppress(OSError):
+            if os.readlink(f"/proc/{pid}/exe") == str(program):
+                pids.append(pid)
+    return pids
 
 
 def choose_mode(generator: random.Random) -> list[str]:
