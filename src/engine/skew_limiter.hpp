@@ -56,7 +56,7 @@ class SkewLimiter {
   std::array<std::optional<Duration>, 2> migration_times_;  ///< Of the last two, the earlier first.
 
   // Node 0 only.
-  std::uint64_t max_tile_count_ = 0;  ///< At the latest start. A round may end on the ServiceThread.
+  std::uint64_t max_tile_count_ = 0;    ///< At the latest start. A round may end on the ServiceThread.
   std::deque<Completion> completions_;  ///< Of the latest rounds.
 };
 
