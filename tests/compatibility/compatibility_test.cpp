@@ -16,7 +16,7 @@ using ::testing::Values;
 
 /// ring_program.py has tiles of 3 bytes, whose hashes collided up to 0.7.0. Only a new run has the new ones.
 std::string update_checksum(std::string output) {
-  const std::string_view released_checksum = "16855537820219581140";
+  const std::string_view released_checksum = "14100688725043736873";
   if (const std::size_t offset = output.find(released_checksum); offset != std::string::npos)
     output.replace(offset, released_checksum.size(), "13836468358781411381");
   return output;
