@@ -37,4 +37,17 @@ With one worker, tasks run on the program's thread, and `chdir`, Fortran units a
 
 ## Cost
 
-COST
+The issuing thread's CPU time for a replayed local launch, on one node of one worker, which takes the lock but has no thread. Each figure is the best of 8 loops of 307,200
+launches, in three alternating runs on a machine with a load of about 100. The difference is within that noise.
+
+| Launch | 0.7.0 | With the lock |
+| --- | --- | --- |
+| Without a result | 43.6, 53.4, 38.5 ns | 37.2, 33.7, 43.9 ns |
+| With a result | 124, 146, 116 ns | 132, 95, 133 ns |
+
+Each node of a larger run has a thread that wakes 50 times a second. Neither that nor the drain before a command was timed.
+
+## Evidence
+
+2,100 seeds of `RandomCombinations` equalled the sequential mode, and about 55 more under the thread sanitizer. `run_combinations.py` ran the same programs
+as processes, with `gzip`, kills, stops and resumes in other modes.
