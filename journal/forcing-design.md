@@ -31,7 +31,7 @@ and the wait log are shared. Only the shard index and CRC-32C are new code.
 | Caches in each process, behind one index launch | **Chosen.** The task is a function of the files and the time. Every node must see the files |
 
 The time axis is read by the tasks too, and not by a wait. With the axis in the wait log, an extension could not use files that were added later.
-The price is that each node opens every file once, and that a time outside the data ends the run instead of throwing in `main`.
+The price is that a time outside the data ends the run instead of throwing in `main`. Each node also opened every file, until [the nodes shared one index](forcing-index-and-evidence.md).
 
 A decoded chunk is shared by the tiles of a node and by the records in it. xarray's default chunks hold dozens of records.
 
