@@ -176,8 +176,8 @@ TEST(Forcing, ColumnsOfTheClockAreJoined) {
 
 TEST(Forcing, PartsOfADateMayHaveAnyOrderAndAZone) {
   for (const char* text :
-       {"day,month,year,hour,minute,level\ndays,months,years,(HH24),whole "
-        "minutes,m\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
+       {("day,month,year,hour,minute,level\ndays,months,years,(HH24),whole minutes,m\n"
+         "1,3,2024,0,30,0\n1,3,2024,13,45,1\n"),
         "dd,mm,yyyy,hh,mm,level\n1,3,2024,0,30,0\n1,3,2024,13,45,1\n",
         "hour,minute,level,month,day,year\n0,30,0,3,1,2024\n13,45,1,3,1,2024\n",
         "year,month,day,hour,minute,level\n2.024e+03,3.0,1.0,0.0,30.0,0\n2024.0,3.0,1.0,13.0,45.0,1\n",

@@ -36,7 +36,7 @@ void parse_input_records(std::string_view input) {
     std::atomic<std::uint64_t> record_count = 0;
     files::InputRecords records(journal, role, "/model", record_count, {});
     records.expect_records(bytes, 100, true);
-    return records.encode_known_records({});
+    return records.encode_known_records({}, 200);
   };
   std::string canonical;
   if (try_parse([&] { canonical = convert_records(input); }))
