@@ -27,4 +27,4 @@ which is what compilation removes.
 
 **Cost.** One store for each compiled fragment. A work array whose next write-discard follows a compiled fragment is written to its tile.
 
-**Test.** The case, and `RandomCombinations`, which chooses the scheduler of each fragment from its seed.
+**Test.** The case, and `RandomCombinations`, which chooses the scheduler of each fragment from its seed. Only the case has been seen to fail without the fix.

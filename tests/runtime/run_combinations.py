@@ -93,8 +93,10 @@ class Combination:
         fault = self.generator.choice(["", "kill", "stop", "stop"])
         status = self.run_program("actual", [*choose_mode(self.generator), *interval], fault)
         if fault == "stop" and status == STOPPED_STATUS:
-            self.events.append("resume")
-            status = self.run_program("actual", [*choose_mode(self.generator), *interval, "--resume"])
+            # A stop during the start-up saves nothing.
+            is_saved = "stopped without a checkpoint" not in (self.directory / "actual.err").read_text()
+            self.events.append("resume" if is_saved else "overwrite")
+            status = self.run_program("actual", [*choose_mode(self.generator), *interval, "--" + self.events[-1]])
         if (expected_status, status) != (0, 0) or \
                 (self.directory / "expected.out").read_text() != (self.directory / "actual.out").read_text() or \
                 read_files(self.directory / "expected") != read_files(self.directory / "actual"):
