@@ -37,7 +37,8 @@ These were decided by reasoning, unless a number is given.
 
 - The first partners of a link test included spares. With one domain cut off from 14 spares, all three partners of an active node were unreachable, and it was blamed. Partners are now active nodes.
 - With a loss of 5% on every simulated link, nodes that had passed single tests by chance served as the comparison, and others were blamed. A comparison now needs repeated fast tests.
-- A link that was down for 1.4 s of every 2.4 s was found in one run and missed in the next, presumably because three tests took one period. The order of the partners is now partly random.
+- A link that was down for 1.4 s of every 2.4 s was found in one run and missed in the next, presumably because three tests took one period. A partly random order of the partners did not help: 3 misses in 3 runs. One slow test among the last four of each partner now suffices, instead of two.
+- After three slow disks were excluded, no checkpoint followed for 68 s, presumably because the repair verified their copies. Those are now rebuilt elsewhere, as for a leaving node.
 - Three slow disks of one domain were confirmed seconds apart, so the succession waited for the third, and failed: 29 s without a checkpoint. A verdict now includes the disks with one slow write.
 
 ## Results

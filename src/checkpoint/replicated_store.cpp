@@ -76,9 +76,11 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   std::erase_if(excluded_spares_, [this](const auto& entry) { return entry.second <= clock_.get_time(); });
   std::vector<StoragePeer> spares;
   leaving_spares_.clear();
+  // Even the verification of a copy waits for its disk, so those of degraded nodes are rebuilt on the members.
+  const bool needs_degraded_spares = count_required_copies(options_.members) < replication_factor;
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
     if (member_ids.contains(peer.id) || excluded_spares_.contains(peer.id)) continue;
-    (peer.is_leaving ? leaving_spares_ : spares).push_back(peer);
+    (peer.is_leaving || (peer.is_degraded && !needs_degraded_spares) ? leaving_spares_ : spares).push_back(peer);
   }
   placement_.set_spares(spares);
   index_peers();

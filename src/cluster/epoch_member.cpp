@@ -181,10 +181,10 @@ void EpochMember::apply_state(EpochState state) {
   const EpochState previous = std::exchange(state_, std::move(state));
   node_.state.history = state_.history;
   const bool has_new_membership = state_.history.membership.version != previous.history.membership.version;
-  const bool has_new_holders =
-      state_.spares != previous.spares || state_.history.departures != previous.history.departures;
-  if (has_new_membership || has_new_holders || state_.history.degraded_nodes != previous.history.degraded_nodes)
-    update_storage_membership();
+  const bool has_new_holders = state_.history.degraded_nodes != previous.history.degraded_nodes ||
+                               state_.spares != previous.spares ||
+                               state_.history.departures != previous.history.departures;
+  if (has_new_membership || has_new_holders) update_storage_membership();
   if (has_new_holders) {
     // The next checkpoint may be in progress.
     if (!storage::ReplicaPlacement(node_.list_storage_peers(start_.active_nodes, state_.history), 0)
@@ -558,7 +558,7 @@ RunStatus EpochMember::create_status() const {
   status.spares = get_node_ids(state_.spares);
   describe_membership(status);
   std::vector<StoragePeer> live_nodes = node_.list_storage_peers(list_members(), state_.history);
-  std::erase_if(live_nodes, [](const StoragePeer& peer) { return peer.is_leaving; });
+  std::erase_if(live_nodes, [](const StoragePeer& peer) { return peer.is_leaving || peer.is_degraded; });
   if (status.state == "running" && status.last_acknowledged_position != 0 && !live_nodes.empty() &&
       ((get_acknowledged_sequence() >= placed_sequence_ && !state_.is_placement_outdated) ||
        !node_.config.shared_directory.empty()))

@@ -70,7 +70,7 @@ void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& 
     const std::ptrdiff_t count = partner.count_tests(fast_test_duration, kept_test_count);
     is_suspect &= count != 0;
     fast_partner_count += count == 0 && partner.durations.size() >= 2 ? 1 : 0;
-    is_confirmed &= partner.count_tests(slow_test_duration, kept_test_count) >= 2;
+    is_confirmed &= partner.count_tests(slow_test_duration, kept_test_count) != 0;
     duration = std::min(duration, partner.last_slow_time - partner.first_slow_time);
   }
   if (!is_suspect) {
