@@ -62,7 +62,9 @@ Single runs of the cases, on a machine with a load average of 60 to 130, so the 
 ## Next
 
 1. Nothing here has run on separate machines. The thresholds of the link test assume round trips below 8 ms.
-2. A handover still stalls the run for a whole save and load, and its estimate ignores the size of the state. The new ranks should load before the old ones stop.
+2. Confirming a slow link took up to 20 s on a loaded machine, where one of four runs of `gray-slow-link-stalls-run` missed its 30 s. Concurrent tests with the three partners would be faster.
+   A machine whose tasks are 100 times slower looks like an uneven load, and is left to the balancer, whose windows count samples instead of time.
+   A handover still stalls the run for a whole save and load, and its estimate ignores the size of the state. The new ranks should load before the old ones stop.
 3. A start that never ends for another reason than a file system has no deadline, since it looks like a long set-up. The other ranks' start times would be the comparison.
 4. `excluded_nodes`, for single links and full disks, and `Coordinator::choose_suspect` should become kinds of `Degradation`. The first still expires after 5 minutes without a test.
 5. An idle spare with a slow link is found only once it has a rank. A test before the promotion would save that restart.

@@ -66,21 +66,26 @@ void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& 
   bool is_confirmed = has_slow_tests();
   std::size_t fast_partner_count = 0;
   Duration duration = Duration::max();
+  Duration first_slow_time = Duration::max();
+  Duration last_slow_time = Duration::min();
   for (const Partner& partner : std::views::values(partners_)) {
     const std::ptrdiff_t count = partner.count_tests(fast_test_duration, kept_test_count);
     is_suspect &= count != 0;
     fast_partner_count += count == 0 && partner.durations.size() >= 2 ? 1 : 0;
     is_confirmed &= partner.count_tests(slow_test_duration, kept_test_count) != 0;
     duration = std::min(duration, partner.last_slow_time - partner.first_slow_time);
+    first_slow_time = std::min(first_slow_time, partner.first_slow_time);
+    last_slow_time = std::max(last_slow_time, partner.last_slow_time);
   }
   if (!is_suspect) {
     // A lossy link passes single tests by chance.
     if (fast_partner_count != 0 && 2 * fast_partner_count >= partners_.size()) report.fast_link_nodes.push_back(node);
     return;
   }
-  Symptom& symptom = report.symptoms.emplace_back(Symptom{node, Degradation::slow_link, "", duration});
-  if (is_confirmed && duration >= min_duration)
-    symptom.description = fmt::format("its link is slow or loses packets, in tests with {} machines", partners_.size());
+  Symptom& symptom = report.symptoms.emplace_back(Symptom{node, Degradation::slow_link});
+  if (!is_confirmed || duration < min_duration) return;
+  symptom.duration = last_slow_time - first_slow_time;
+  symptom.description = fmt::format("its link is slow or loses packets, in tests with {} machines", partners_.size());
 }
 
 }  // namespace reprise::cluster
