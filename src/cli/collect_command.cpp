@@ -100,7 +100,8 @@ class Collector {
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
     HistoryCollector histories(std::bind_front(&Collector::read_blocks, this), call_concurrently,
-                               get_backup_directory(), machines_[0].has_rank_zero);
+                               get_backup_directory(), machines_[0].has_rank_zero,
+                               are_outputs_local_ && released_.epoch != 0);
     std::map<std::string, Path> first_paths;  // Of the links.
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};

@@ -11,11 +11,12 @@
 namespace reprise::cli {
 
 HistoryCollector::HistoryCollector(output::BlockReader read_blocks, output::LoopRunner run_loop, Path backup_directory,
-                                   bool has_rank_zero)
+                                   bool has_rank_zero, bool has_earlier_collection)
     : read_blocks_(std::move(read_blocks)),
       run_loop_(std::move(run_loop)),
       context_{.disk = disk_, .backup_directory = std::move(backup_directory), .is_collection = true},
-      has_rank_zero_(has_rank_zero) {}
+      has_rank_zero_(has_rank_zero),
+      has_earlier_collection_(has_earlier_collection) {}
 
 void HistoryCollector::add_name(const Path& path, Name name) {
   Name& last = names_[disk_.resolve_path(path)];
@@ -39,8 +40,8 @@ void HistoryCollector::add_final_changes(std::span<const files::OutputChange> ch
     const Path directory = Path(change.path).parent_path();
     const Path source = Path(change.source_path).parent_path();
     const bool is_group_file = Path(change.path).filename() == history::group_name;
-    if (copies_.contains(change.path)) {
-      add_name(change.path, {change.position});
+    if (const Path store = output::find_ended_store(change); copies_.contains(store)) {
+      add_name(store, {change.position});
     } else if (is_group_file && copies_.contains(source)) {
       add_name(directory, {change.position, source, change.source_position});
     } else if (is_group_file && names_.contains(directory) && !copies_.contains(directory)) {
@@ -84,6 +85,9 @@ std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes)
 
 std::uint64_t HistoryCollector::restore_generation(const Path& target, output::RecordCopies generation,
                                                    CreationNotes* creation_notes) {
+  std::vector<storage::OutputRecord> linked_generation(generation.begin(), generation.end());
+  link_to_earlier_job(target, linked_generation.front());
+  generation = linked_generation;
   const auto count = output::count_stored_copies(disk_, target, generation, read_blocks_, has_rank_zero_);
   const output::RecordCopies missing_copies = generation.subspan(count.value_or(0));
   if (missing_copies.empty()) return 0;
@@ -95,12 +99,28 @@ std::uint64_t HistoryCollector::restore_generation(const Path& target, output::R
     if (creation_notes != nullptr && !disk_.exists(target))
       creation_notes->note_output(target, staging_path, generation.front().position);
     history::HistoryWriter writer(context_, target);
-    output::append_copies(disk_, writer, missing_copies, read_blocks_, staging_path,
-                          has_rank_zero_ || disk_.exists(target), run_loop_);
+    output::append_copies(
+        disk_, writer, missing_copies, read_blocks_, staging_path,
+        has_rank_zero_ || disk_.exists(target) ||
+            (has_earlier_collection_ && !history::decode_stamp(generation.front().history_stamp).is_first()),
+        run_loop_);
   });
   std::uint64_t byte_count = 0;
   for (const storage::OutputRecord& record : missing_copies) byte_count += record.size;
   return byte_count;
+}
+
+void HistoryCollector::link_to_earlier_job(const Path& target, storage::OutputRecord& first_record) const {
+  history::RecordStamp stamp = history::decode_stamp(first_record.history_stamp);
+  if (stamp.has_predecessor() || stamp.is_path_cleared || names_.contains(target) ||
+      !disk_.exists(target / history::metadata_name))
+    return;
+  const history::HistoryStore store(disk_, target);
+  const std::size_t count = store.count_records_before(stamp.time);
+  if (count == 0 || (count != store.get_record_count() && !store.find_record(stamp))) return;
+  stamp.protected_time = store.read_time(count - 1);
+  stamp.previous_hash = store.hash_record(count - 1);
+  first_record.history_stamp = history::encode_stamp(stamp);
 }
 
 void HistoryCollector::remove_generation(const Path& target, output::RecordCopies generation) {

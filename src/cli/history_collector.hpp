@@ -11,9 +11,10 @@ namespace reprise::cli {
 /// The part of `reprise collect` for the stores of append_fields. Relative paths start at the working directory.
 class HistoryCollector {
  public:
-  /// `has_rank_zero` tells whether this machine sees the stores that the run has written.
+  /// `has_rank_zero` tells whether this machine sees the stores that the run has written. With
+  /// `has_earlier_collection`, the user has got the records that lack copies.
   HistoryCollector(output::BlockReader read_blocks, output::LoopRunner run_loop, Path backup_directory,
-                   bool has_rank_zero);
+                   bool has_rank_zero, bool has_earlier_collection);
 
   /// `entry` is a record with copies or a change of a name, from the catalog.
   void add_entry(storage::OutputRecord entry);
@@ -35,6 +36,8 @@ class HistoryCollector {
 
   void add_name(const Path& path, Name name);
   std::uint64_t restore_generation(const Path& target, output::RecordCopies generation, CreationNotes* creation_notes);
+  /// Makes `first_record` follow the records of an earlier job, which only the store on this machine has.
+  void link_to_earlier_job(const Path& target, storage::OutputRecord& first_record) const;
   /// Removes the store at `target` if an earlier collection has restored it from `generation`.
   void remove_generation(const Path& target, output::RecordCopies generation);
 
@@ -43,6 +46,7 @@ class HistoryCollector {
   const output::LoopRunner run_loop_;
   const history::WriterContext context_;
   const bool has_rank_zero_;
+  const bool has_earlier_collection_;
   std::map<Path, std::vector<storage::OutputRecord>> copies_;  ///< By target.
   std::map<Path, Name> names_;                                 ///< The last change of each path.
 };

@@ -25,7 +25,9 @@ struct MeanState {
   Handle duration;
   std::optional<Handle> extremes{};  ///< A run of Reprise 0.7.0 has none.
   bool has_samples = false;          ///< Since its last record.
-  std::string last_history{};        ///< The path of its last record with samples.
+  /// The paths of its records before the first sample. A program with one begins each history with an empty mean.
+  std::vector<std::string> initial_histories{};
+  std::string last_history{};  ///< The path of its last record with samples.
 };
 
 struct FieldEntry {

@@ -35,8 +35,10 @@ struct OutputChange {
 
   /// Only in the final changes: the stream position after the launch of the source.
   std::uint64_t source_version = 0;
+
+  bool is_removal = false;  ///< Nothing has `path` now.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputChange, path, position, source_path, source_position, short_path,
-                                                location, is_launch, new_mode, source_version)
+                                                location, is_launch, new_mode, source_version, is_removal)
 
 }  // namespace reprise::files

@@ -167,10 +167,9 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
-  report_base_directory,   ///< Precedes pin_base_directory().
-  get_history_generation,  ///< See HistoryStores::get_generation().
-  report_executable,       ///< The path is the original of the process's executable.
-  watch_pattern,           ///< Returns a file with the PatternState, and 1 if that may change without a request.
+  report_base_directory,  ///< Precedes pin_base_directory().
+  report_executable,      ///< The path is the original of the process's executable.
+  watch_pattern,          ///< Returns a file with the PatternState, and 1 if that may change without a request.
   /// `value` is its hash, `size` its stamp and `flags` its PartScope. The second path is the member of the store that
   /// holds it, a line break, and its name.
   record_input_part,
@@ -196,6 +195,7 @@ enum class Operation : std::uint8_t {
   prepare_output_directory,   ///< From any node, before it creates a directory above an output.
 
   // From the same service. See HistoryStores.
+  get_history_generation,  ///< From any node.
   has_history_log,
   open_histories,        ///< Returns a HistoryState.
   report_later_records,  ///< `flags` is 0 once the store has none.

@@ -32,7 +32,7 @@ void report_task_write(int descriptor);
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
 /// task must use instead, or an empty text.
 std::string declare_output(std::string_view path, std::uint64_t point_count, PathDeclaration::Kind kind);
-/// Grows when the program removes or renames the history at `absolute_path`.
+/// See HistoryStores::get_generation().
 std::uint64_t get_history_generation(const std::string& absolute_path);
 /// Precedes the release of the launches before `end_position`. Cheap unless the program has polled for a file.
 void report_release(std::uint64_t end_position);

@@ -67,6 +67,7 @@ class HistoryWriter {
   void restore_hidden_records(const Path& staging_path);
   /// The program has ended after `last`, at `end_position`. Removes the later records that the rule permits.
   void remove_later_records(const RecordStamp& last, std::uint64_t end_position, const Path& staging_path);
+  [[nodiscard]] Path get_hidden_path() const;
 
  private:
   /// Describes the longest suffix of a store that consists of earlier records.
@@ -78,7 +79,6 @@ class HistoryWriter {
   };
 
   [[nodiscard]] HistoryStore open_store(const Path& path) const { return {context_.disk, path, own_arrays_}; }
-  [[nodiscard]] Path get_hidden_path() const;
   [[nodiscard]] OwnRecords find_own_records(const HistoryStore& store, std::size_t min_index) const;
   /// Returns the index of the record with `stamp`. Throws Error unless its predecessor is in the store, or was moved.
   std::size_t find_index(const HistoryStore& store, const RecordStamp& stamp, const nlohmann::json& staged_documents);

@@ -19,7 +19,8 @@ struct RecordStamp {
   double previous_time = no_time;   ///< Of the preceding record of its generation.
   double protected_time = no_time;  ///< The records up to this time were in the store before the generation's first.
   std::uint64_t previous_hash = 0;  ///< Of the preceding record in the store, or 0 if there is none.
-  bool is_legacy = false;           ///< Reprise 0.7.0 has written it, without a `previous_hash` and an AppendLog.
+  bool is_path_cleared = false;     ///< Of a first record: the program has removed or replaced what its path had.
+  bool is_legacy = false;           ///< Reprise 0.7.0 has written it, without the two members above and an AppendLog.
 
   [[nodiscard]] bool is_first() const { return previous_time == no_time; }
   /// Whether a store that begins with this record is incomplete.

@@ -30,6 +30,11 @@ void run_loop_serially(std::size_t count, const std::function<void(std::size_t)>
   for (std::size_t index = 0; index < count; ++index) body(index);
 }
 
+Path find_ended_store(const files::OutputChange& change) {
+  const Path path = change.path;
+  return change.is_removal && path.filename() == history::group_name ? path.parent_path() : path;
+}
+
 RecordCopies find_generation(RecordCopies copies, std::uint64_t end_position) {
   const auto end = std::ranges::lower_bound(copies, end_position, {}, &storage::OutputRecord::position);
   auto begin = end;

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "files/output_change.hpp"
 #include "history/history_writer.hpp"
 #include "output/output_copies.hpp"
 
@@ -16,6 +17,8 @@ using LoopRunner = std::function<void(std::size_t count, const std::function<voi
 
 void run_loop_serially(std::size_t count, const std::function<void(std::size_t index)>& body);
 
+/// The path at which `change` ends a history, if there is one: its own, or that of a store which loses its group.
+Path find_ended_store(const files::OutputChange& change);
 /// Returns the `copies` before `end_position` that have the generation of the last of them.
 RecordCopies find_generation(RecordCopies copies, std::uint64_t end_position = ~std::uint64_t{0});
 /// Whether the `generation` alone makes up a store.

@@ -108,6 +108,7 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
     const std::scoped_lock fence_lock(fence_monitor_);
     open_log(store);
     change_store(store, target, [&](const Path& path) { history.writer.begin_generation(record->stamp, path); });
+    record->stamp.is_path_cleared = files::get_history_generation(target) != 0;
     if (history.writer.has_earlier_records()) report_later_records(target);
     lock.lock();
   }
@@ -226,11 +227,17 @@ void HistoryPublisher::apply_changes(std::span<const files::OutputChange> change
   if (histories_.empty()) return;
   for (const files::OutputChange& change : changes) {
     if (change.is_launch || change.new_mode != 0) continue;
-    if (const auto entry = histories_.find(change.path); entry != histories_.end())
+    if (const auto entry = histories_.find(find_ended_store(change)); entry != histories_.end())
       entry->second.end_position = std::max(entry->second.end_position, change.position);
     note_name_change(change);
     if (resumption_ && !change.location.empty()) resumption_->missing_links.push_back(change);
   }
+}
+
+void HistoryPublisher::end_history(const Path& target, std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  if (const auto entry = histories_.find(target); entry != histories_.end())
+    entry->second.end_position = std::max(entry->second.end_position, position);
 }
 
 void HistoryPublisher::note_name_change(const files::OutputChange& change) {
@@ -241,7 +248,8 @@ void HistoryPublisher::note_name_change(const files::OutputChange& change) {
     record.history_stamp = history::encode_stamp({});
     record.history_change = {change.position, source_path, change.source_position};
   };
-  if (const auto history = histories_.find(change.path); history != histories_.end() && history->second.has_copies)
+  if (const auto history = histories_.find(find_ended_store(change));
+      history != histories_.end() && history->second.has_copies)
     return add_change(history->second.path, "");
   if (Path(change.path).filename() != history::group_name) return;
   const Path target = Path(change.path).parent_path();

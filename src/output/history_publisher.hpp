@@ -43,6 +43,8 @@ class HistoryPublisher {
   /// For that thread. Publishes the staged records, which share their fsyncs.
   void publish_staged_records(storage::ReplicatedStore& store);
   void apply_changes(std::span<const files::OutputChange> changes);
+  /// The output of the task at `position` replaces what `target` has.
+  void end_history(const Path& target, std::uint64_t position);
   /// Adds the marks of the checkpoint at `position` to the catalog.
   void mark_checkpoint(storage::ReplicatedStore& store, std::uint64_t position);
   /// Hides the records of earlier epochs in the stores that the program or a task is about to use. Blocks until all

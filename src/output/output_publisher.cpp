@@ -375,6 +375,7 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   if (!report.record.history_stamp.empty()) return histories_.add_record(store, std::move(report));
   histories_.publish_staged_records(store);  // This output may replace their store.
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
+  histories_.end_history(target, report.record.position);
   if (report.is_replicated) inherit_mode(target, report.record);
   if (report.is_replicated && report.record.modification_time == 0)
     report.record.modification_time = files::find_output_time("", report.record.position);

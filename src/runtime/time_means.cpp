@@ -77,7 +77,9 @@ DynamicFuture launch_on_tiles(Runtime& runtime, const TaskType& task, Handle fie
   return results;
 }
 
-std::string format_duration_name(const NamedField& mean) { return "reprise_duration_of_" + mean.name; }
+/// The names of the companions, as fields and as arrays, are these and that of the mean.
+constexpr const char* duration_prefix = "reprise_duration_of_";
+constexpr const char* extremes_prefix = "reprise_extremes_of_";
 
 /// Returns null unless `field` is a mean whose companions go to stores.
 const MeanState* find_stored_mean(const detail::Frontend& frontend, const NamedField& field) {
@@ -85,8 +87,8 @@ const MeanState* find_stored_mean(const detail::Frontend& frontend, const NamedF
 }
 
 void append_companions(const NamedField& mean, const MeanState& state, std::vector<NamedField>& fields) {
-  fields.emplace_back(format_duration_name(mean), state.duration);
-  NamedField& extremes = fields.emplace_back("reprise_extremes_of_" + mean.name, state.extremes.value());
+  fields.emplace_back(duration_prefix + mean.name, state.duration);
+  NamedField& extremes = fields.emplace_back(extremes_prefix + mean.name, state.extremes.value());
   extremes.dimensions = mean.dimensions;
   extremes.shape = mean.shape;
   extremes.order = mean.order;
@@ -114,6 +116,7 @@ const MeanState* find_mean(const Registry& registry, Handle field) {
 void check_mean_history(const detail::Frontend& frontend, const NamedField& mean, std::string_view path) {
   const MeanState* state = find_stored_mean(frontend, mean);
   if (state == nullptr || state->has_samples || state->last_history.empty() || state->last_history == path) return;
+  if (!state->initial_histories.empty() && std::ranges::count(state->initial_histories, path) == 0) return;
   throw Error(
       fmt::format("the record of the mean \"{}\" in '{}' has reset it, so it is empty. Create a mean for each history",
                   mean.name, state->last_history));
@@ -124,7 +127,11 @@ void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_v
   for (const std::optional<Handle>& field : {std::optional(mean), std::optional(state.duration), state.extremes}) {
     if (field) launch_on_tiles(runtime, clear_sums_task, *field, Privilege::write, site);
   }
-  if (std::exchange(state.has_samples, false)) state.last_history = path;
+  if (std::exchange(state.has_samples, false)) {
+    state.last_history = path;
+  } else if (state.last_history.empty() && std::ranges::count(state.initial_histories, path) == 0) {
+    state.initial_histories.emplace_back(path);
+  }
   registry.get_mean(mean) = std::move(state);
 }
 
@@ -146,8 +153,11 @@ Attributes load_with_means(Runtime& runtime, detail::Frontend& frontend, std::st
   for (const NamedField& field : fields) {
     const MeanState* state = find_stored_mean(frontend, field);
     if (state == nullptr) continue;
-    store.shapes.contains(format_duration_name(field)) ? append_companions(field, *state, all_fields)
-                                                       : bare_means.push_back(&field);
+    store.shapes.contains(duration_prefix + field.name) ? append_companions(field, *state, all_fields)
+                                                        : bare_means.push_back(&field);
+    // The export of a run of Reprise 0.7.0 has no extremes.
+    if (all_fields.back().field.slot == state->extremes->slot && !store.shapes.contains(all_fields.back().name))
+      all_fields.pop_back();
     frontend.registry.get_mean(field.field)->has_samples = true;
   }
   const Attributes attributes = load(all_fields);
@@ -174,13 +184,13 @@ Handle Runtime::create_dynamic_mean(std::string_view name, const Partition& tile
   }
   const auto element_size = static_cast<std::uint32_t>(component_count * sizeof(double));
   const Handle mean = create_dynamic_field(name, {element_size, ScalarType::float64}, tiles, site);
-  const std::string description = fmt::format("of mean {}.{}", mean.slot, mean.generation);
   const Partition scalar = create_partition(1, 1, site);
-  MeanState state{create_field<double>("duration " + description, scalar, site).handle};
+  MeanState state{create_field<double>(duration_prefix + std::string(name), scalar, site).handle};
   destroy(scalar, site);
   static_assert(sizeof(SampleExtremes) == sizeof(double));
   if (!frontend_->is_run_of_version_07) {
-    state.extremes = create_dynamic_field("extremes " + description, {element_size, ScalarType::uint64}, tiles, site);
+    state.extremes =
+        create_dynamic_field(extremes_prefix + std::string(name), {element_size, ScalarType::uint64}, tiles, site);
   }
   frontend_->registry.get_mean(mean) = std::move(state);
   return mean;

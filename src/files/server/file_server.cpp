@@ -184,6 +184,7 @@ void FileServer::stop_serving() {
 
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (role_.is_writer() && role_.epoch == final_epoch) {
+    view_.get_history_stores().restore_hidden_records();
     copies_.restore_inodes();
     outputs_.separate_skipped_outputs();
     if (!has_succeeded || !journal_.is_created()) return;
@@ -551,10 +552,6 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       outputs_.add_declared_outputs();
       view_.skip_to_position(caller.position);
       return {};
-    case Operation::get_history_generation:
-      if (!view_.get_history_stores().has_changes()) return {};
-      return {.value = view_.get_history_stores().get_generation(
-                  view_.resolve_path(request.paths[0], true, internal_access).path)};
     case Operation::report_executable:
       records_.exclude_executable(request.paths[0]);
       return {};
@@ -771,6 +768,10 @@ FileReply FileServer::handle_output_request(const Request& request) {
       checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : role_.epoch},
                                          request.flags != 0);
       return {};
+    case Operation::get_history_generation:
+      if (!view_.get_history_stores().has_generations()) return {};
+      return {.value = view_.get_history_stores().get_generation(
+                  view_.resolve_path(request.paths[0], true, internal_access).path)};
     case Operation::has_history_log:
       return {.value = exists(view_.get_history_stores().get_snapshots().get_directory()) ? 1U : 0U};
     case Operation::open_histories:

@@ -99,6 +99,18 @@ Path HistorySnapshots::get_change_directory(const std::string& path) const {
   return get_directory() / "changes" / view_.get_note_name("path", path);
 }
 
+Path HistorySnapshots::get_end_file(const std::string& path) const { return get_change_directory(path) += "-end"; }
+
+std::uint64_t HistorySnapshots::read_end_position(const std::string& path) const {
+  return exists(get_end_file(path)) ? std::stoull(read_file(get_system_disk(), get_end_file(path))) : 0;
+}
+
+bool HistorySnapshots::is_moved_by_user(const Snapshot& snapshot) const {
+  const bool is_ended =
+      snapshot.change.position == max_position || read_end_position(snapshot.path) >= snapshot.change.position;
+  return !is_ended && !read_attributes(snapshot.path).exists();
+}
+
 void HistorySnapshots::write_snapshot(const std::string& path, CheckpointKey change) {
   const Path directory = get_snapshot_directory(path, change);
   if (exists(directory)) return;
@@ -118,6 +130,10 @@ void HistorySnapshots::add_snapshot(const std::string& path, const std::string& 
   view_.get_journal().claim_epoch(role.epoch, role.start_position);
   const Path entry = get_change_directory(path) / *Path(changed_path).lexically_relative(path).begin();
   if (changed_path != path && change_entries_.insert(entry).second) create_directories(get_system_disk(), entry);
+  if (ends_store(path, changed_path) && read_end_position(path) < position) {
+    create_directories(get_system_disk(), get_end_file(path).parent_path());
+    write_file_atomically(get_system_disk(), get_end_file(path), std::to_string(position));
+  }
   std::vector<std::uint64_t>& positions = positions_[path];
   if ((!positions.empty() && positions.back() == position) || !read_attributes(path).is_directory()) return;
   write_snapshot(path, {position, role.epoch});

@@ -8,6 +8,7 @@
 #include "files/server/file_view.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/version_retention.hpp"
+#include "history/history_writer.hpp"
 
 namespace reprise::files {
 
@@ -17,8 +18,12 @@ bool HistoryStores::is_history(const std::string& path) const {
 }
 
 std::uint64_t HistoryStores::get_generation(const std::string& path) const {
-  const auto entry = ended_versions_.find(path);
-  return entry != ended_versions_.end() ? entry->second : 0;
+  const auto entry = generations_.find(path);
+  return entry != generations_.end() ? entry->second : 0;
+}
+
+void HistoryStores::replace_store(const std::string& path) {
+  if (is_history(path)) ++generations_[path];
 }
 
 void HistoryStores::add_append(const std::string& path) {
@@ -26,6 +31,7 @@ void HistoryStores::add_append(const std::string& path) {
   const bool is_continued = is_history(path);
   const bool is_writer = view_.get_role().is_writer();
   if (!is_continued) copied_files_.erase(path);
+  if (overlay.has_source(path, FileSource::program)) generations_.try_emplace(path, 1);
   std::vector<std::string> outdated_paths;
   for (const auto& [member_path, entry] : overlay.list_descendants(path)) {
     // An append never changes a file of the program that belongs neither to an array nor to the metadata.
@@ -51,6 +57,7 @@ void HistoryStores::prepare_change(const std::string& path, std::uint64_t positi
     if (!is_history(store)) continue;
     if (view_.get_role().is_writer()) snapshots_.add_snapshot(store, path, position);
     change_positions_[store] = position;
+    if (ends_store(store, path)) ++generations_[store];
     if (store == path) ended_versions_[store] = view_.get_overlay().find_entry(store)->version;
   }
 }
@@ -58,6 +65,7 @@ void HistoryStores::prepare_change(const std::string& path, std::uint64_t positi
 void HistoryStores::request_hiding(const std::string& path) {
   if (std::exchange(later_stores_.at(path), true)) return;
   requests_.push_back(path);
+  requested_paths_.insert(path);
   counters_.has_history_request = true;
 }
 
@@ -115,7 +123,7 @@ void HistoryStores::restore_stores() try {
   std::erase_if(snapshots, [&](const HistorySnapshots::Snapshot& snapshot) {
     const auto change = change_positions_.find(snapshot.path);
     const bool is_repeated = change != change_positions_.end() && change->second >= snapshot.change.position;
-    return is_repeated || !paths.insert(snapshot.path).second;
+    return is_repeated || !paths.insert(snapshot.path).second || snapshots_.is_moved_by_user(snapshot);
   });
   for (const HistorySnapshots::Snapshot& snapshot : snapshots) snapshots_.check_real_store(snapshot);
   for (const HistorySnapshots::Snapshot& snapshot : snapshots) {
@@ -154,6 +162,19 @@ void HistoryStores::set_later_records(const std::string& path, bool has_later_re
   later_stores_[path] = false;
   // The tasks of other nodes read outputs then, which this server does not see.
   if (view_.get_role().are_outputs_synchronous && !view_.get_role().is_sequential) request_hiding(path);
+}
+
+void HistoryStores::restore_hidden_records() try {
+  const history::WriterContext context{get_system_disk()};
+  for (const std::string& path : std::exchange(requested_paths_, {})) {
+    history::HistoryWriter writer(context, path);
+    if (!exists(writer.get_hidden_path())) continue;
+    view_.get_journal().claim_epoch(view_.get_role().epoch, view_.get_role().start_position);
+    const Path scratch_directory = snapshots_.create_scratch_directory(path);
+    writer.restore_hidden_records(scratch_directory);
+    remove_all(scratch_directory);
+  }
+} catch (const std::runtime_error&) {  // The next append to the store does it.
 }
 
 std::vector<std::string> HistoryStores::take_requests() {

@@ -17,10 +17,11 @@ class HistoryStores {
   HistorySnapshots& get_snapshots() { return snapshots_; }
   /// Whether the view has a history at `path`, which the program has not renamed.
   [[nodiscard]] bool is_history(const std::string& path) const;
-  /// Grows when the program removes or renames the history at `path`.
+  /// Grows when the program removes, empties, renames or replaces what `path` has had before an append.
   [[nodiscard]] std::uint64_t get_generation(const std::string& path) const;
-  /// Whether the program has changed any history.
-  [[nodiscard]] bool has_changes() const { return !change_positions_.empty(); }
+  [[nodiscard]] bool has_generations() const { return !generations_.empty(); }
+  /// A launch other than an append replaces `path`.
+  void replace_store(const std::string& path);
 
   /// A launch appends to `path`. Removes the entries of the overlay below it that the append outdates.
   void add_append(const std::string& path);
@@ -44,6 +45,8 @@ class HistoryStores {
   void set_later_records(const std::string& path, bool has_later_records);
   /// Returns the stores with later records that have been requested since the last call.
   std::vector<std::string> take_requests();
+  /// The program has ended. Puts back the records that the publisher has hidden, if that has failed before it did.
+  void restore_hidden_records();
 
  private:
   struct ProgramFile {
@@ -59,11 +62,13 @@ class HistoryStores {
   std::map<std::string, std::uint64_t> change_positions_;  ///< Of the program's last change of each history.
   /// By history, the version at which the program has last removed or renamed it.
   std::map<std::string, std::uint64_t> ended_versions_;
+  std::map<std::string, std::uint64_t> generations_;
   std::map<std::string, std::vector<ProgramFile>> copied_files_;  ///< By history: see HistoryState::program_files.
   std::uint64_t restored_epoch_ = 0;
   std::vector<std::string> restored_paths_;
   std::map<std::string, bool> later_stores_;  ///< With whether the store has been requested.
   std::vector<std::string> requests_;
+  std::set<std::string> requested_paths_;  ///< Of all requests so far.
 };
 
 }  // namespace reprise::files

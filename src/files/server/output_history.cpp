@@ -105,6 +105,7 @@ void OutputHistory::record_change(const std::string& path, OverlayEntry& previou
   hidden_files_.erase(path);
   if (!is_output && !holds_output(path)) return;
   Entry new_entry{{path, position}};
+  new_entry.change.is_removal = change.kind == FileKind::absent;
   if (is_output) {
     const auto [element, is_first_link] = sources_.try_emplace(key, Source{position});
     Source& source = element->second;

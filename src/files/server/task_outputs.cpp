@@ -449,6 +449,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     const std::uint64_t last_point =
         is_pattern || output.is_store || output.point_count == 0 ? point : output.point_count - 1;
     add_usage(file, output, output.position + last_point, is_used || is_noticeable || !is_original);
+    if (!output.is_history) view_.get_history_stores().replace_store(file.path);
     output.is_history ? view_.get_history_stores().add_append(file.path) : overlay_.remove_descendants(file.path);
     add_parent_directories(file.path, output);
     // If the task is skipped, a new rank 0 must remove its own original, whichever file the program has removed.
