@@ -140,7 +140,10 @@ TEST(ReleasedStoreRun, ResumesTwiceAndSavesLaterStoresWithTheirTypes) {
   }
   EXPECT_THAT(read_file(directory / "types_150.zarr/int16/.zarray"), HasSubstr(R"("dtype": "<i2")"));
   EXPECT_THAT(read_file(directory / "types_150.zarr/int64/.zarray"), HasSubstr(R"("fill_value": -32768,)"));
-  EXPECT_EQ(read_file(directory / "bytes_150.zarr/.zmetadata"), read_file(directory / "bytes_30.zarr/.zmetadata"));
+  // Only the attributes with which libnetcdf masks the fill value are new.
+  auto expected_metadata = nlohmann::json::parse(read_file(directory / "bytes_30.zarr/.zmetadata"));
+  expected_metadata["metadata"]["int8/.zattrs"].update({{"_FillValue", 255}, {"reprise_writer", "save_fields"}});
+  EXPECT_EQ(read_file(directory / "bytes_150.zarr/.zmetadata"), expected_metadata.dump(2) + '\n');
 }
 
 // create-python-fixture.sh made this run, of 20000 steps.
