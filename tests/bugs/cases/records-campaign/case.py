@@ -19,6 +19,7 @@ from harness.trees import describe_difference, read_tree
 from harness.verdict import Verdict
 
 MACHINE_COUNT = 4
+PERIOD_LENGTH = 9
 CHECKPOINT_OPTIONS = ["--checkpoint-interval", 1000]
 
 
@@ -128,7 +129,12 @@ class LocalSequence(Sequence):
         if not set(self.features) & set("cn"):
             index = self.random.randrange(len(self.jobs))
             self.start_job(index + 1, self.jobs[index], "--resume")
-            self.finish_job()
+            # A job that ends by renaming or removing its history repeats that, but a later job has the path now.
+            is_path_reused = index + 1 < len(self.jobs) and self.jobs[index].last_step % PERIOD_LENGTH == 0
+            if is_path_reused and self.run.wait_for_exit() == 1 and "another run's records" in self.run.read_error():
+                self.compare_files(self.run.read_files())
+            else:
+                self.finish_job()
         self.disturb_history()
 
 
