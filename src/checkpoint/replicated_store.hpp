@@ -88,9 +88,9 @@ class ReplicatedStore {
 
  private:
   Reply check_epoch_with_quorum();
-  /// Call it after a failed attempt. `start_times` holds since when each server has been unreachable in all attempts.
   /// The other failure domains in which several machines have recently been slow or unreachable.
   [[nodiscard]] std::set<std::string> list_cut_domains() const;
+  /// Call it after a failed attempt. `start_times` holds since when each server has been unreachable in all attempts.
   void report_unreachable_members(std::map<NodeId, Duration>& start_times);
   /// Treats `id` as lost for a minute, unless the remaining agents would be no quorum.
   void exclude_spare(NodeId id, const std::string& cause);

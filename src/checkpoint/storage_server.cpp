@@ -22,9 +22,11 @@
 namespace reprise::storage {
 namespace {
 
-/// A restore counts as complete once it has requested no block for this long.
-constexpr Duration max_restore_request_gap = std::chrono::milliseconds(50);
-constexpr Duration delay_poll_interval = max_restore_request_gap / 5;
+/// A restore counts as complete once it has requested no block for this long. TCP resends a lost packet after 200 ms.
+constexpr Duration max_restore_request_gap = std::chrono::milliseconds(250);
+/// The first repair of an epoch waits so long for the first request of a restore.
+constexpr Duration max_restore_start_delay = std::chrono::milliseconds(50);
+constexpr Duration delay_poll_interval = max_restore_start_delay / 5;
 
 class Server final : public StorageServer {
  public:
@@ -109,8 +111,8 @@ class Server final : public StorageServer {
       const std::string_view whole_frame = frame;
       const Request request = decode_request(frame);
       if (may_delay && request.max_delay_milliseconds != 0) {
-        // The first repair of an epoch may arrive before the first request of a restore.
-        if (request.epoch > repair_epoch_) restore_end_time_ = clock_.get_time() + max_restore_request_gap;
+        if (request.epoch > repair_epoch_)
+          restore_end_time_ = std::max(restore_end_time_, clock_.get_time() + max_restore_start_delay);
         repair_epoch_ = std::max(repair_epoch_, request.epoch);
         const Duration deadline = clock_.get_time() + std::chrono::milliseconds(request.max_delay_milliseconds);
         return delayed_requests_.push_back({connection, deadline, std::string(whole_frame)});

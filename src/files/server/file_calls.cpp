@@ -281,7 +281,7 @@ FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const 
   reply.is_task_file = !is_direct(file);
   if (!reply.is_task_file) return reply;
   if ((flags & O_TRUNC) != 0) {
-    task_appends_.prepare_replacement(file.path, access.caller.position);
+    task_appends_.prepare_truncation(file.path);
   } else if ((flags & O_APPEND) != 0) {
     task_appends_.record_append(file.path, access.caller.position);
   }
@@ -420,7 +420,6 @@ FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& a
 
 FileReply FileCalls::open_for_reading(const FileState& file, int flags, const Access& access) {
   const FileState content = record_read(view_, file, access);
-  if (is_task(access) && !access.caller.is_internal) task_appends_.record_read(file.path, access.caller.position);
   Descriptor descriptor = is_task(access) && file.source == FileSource::output
                               ? open_output(content, flags)
                               : open_visible_content(content, flags, is_task(access));
@@ -1004,7 +1003,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);
-    if (!is_direct(destination)) task_appends_.prepare_replacement(destination.path, access.caller.position);
+    if (!is_direct(destination)) task_appends_.prepare_truncation(destination.path);
     if (staged_mode_paths_.contains(Path(source.path).lexically_normal())) add_staged_mode(destination.path);
     return reply_directly(source, destination);
   }

@@ -32,6 +32,8 @@ constexpr std::size_t max_former_directory_count = 16;
 constexpr std::chrono::seconds min_closure_interval(1);
 /// A program may keep an input open for the whole run.
 constexpr std::chrono::seconds max_closure_interval(32);
+/// Each search lists all open files, so the searches of a program that opens many would take quadratic time.
+constexpr std::chrono::milliseconds closure_interval_per_file(10);
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -132,10 +134,13 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
 
 void InputRecords::record_closures(const std::function<std::set<FileId>()>& list_open_ids) {
   const auto now = std::chrono::steady_clock::now();
-  if (now - last_closure_time_ < closure_interval_) return;
+  if (now - last_closure_time_ <
+      std::max<std::chrono::milliseconds>(closure_interval_, closure_interval_per_file * open_file_count_))
+    return;
   last_closure_time_ = now;
   closure_interval_ = std::min(2 * closure_interval_, max_closure_interval);
   const std::set<FileId> open_ids = list_open_ids();
+  open_file_count_ = std::ssize(open_ids);
   std::erase_if(open_paths_, [&](const auto& entry) {
     const auto& [path, open_time] = entry;
     if (now - open_time < min_closure_interval) {

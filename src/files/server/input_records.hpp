@@ -196,6 +196,7 @@ class InputRecords {
   std::map<std::string, std::chrono::steady_clock::time_point> open_paths_;
   std::chrono::steady_clock::time_point last_closure_time_;  ///< Of record_closures().
   std::chrono::seconds closure_interval_{1};
+  std::ptrdiff_t open_file_count_ = 0;  ///< At `last_closure_time_`.
   std::int64_t start_time_ = log_.get_options().start_time;
   bool has_used_outputs_ = false;
   bool is_resume_ = false;

@@ -10,9 +10,6 @@
 namespace reprise::files {
 namespace {
 
-/// Of all running tasks together.
-constexpr std::size_t max_recent_read_count = 256;
-
 std::string format_remedy() {
   return fmt::format(
       "Move the file aside and pass --resume. To avoid this stop, append outside tasks, declare an output file, or "
@@ -38,9 +35,8 @@ void TaskAppends::refuse_repeated_append(const std::string& path) {
       continue;
     }
     if (!is_empty && append.position >= role.start_position) {
-      throw Error(fmt::format(
-          "a task appends to {}, or updates it, but it already has what tasks after the checkpoint have added. {}",
-          view_.format_path(path), format_remedy()));
+      throw Error(fmt::format("a task appends to {}, but it already has what tasks after the checkpoint have added. {}",
+                              view_.format_path(path), format_remedy()));
     }
     if (is_empty) unlink(fmt::format("{}/{}", directory, name).c_str());
   }
@@ -73,16 +69,6 @@ void TaskAppends::record_kept_descriptor(const std::string& path, std::uint64_t 
   const std::string entry =
       fmt::format("{}/kept-{}-{}", get_directory(path), view_.get_role().epoch, previous_position);
   if (symlink("1", entry.c_str()) != 0 && is_space_error(errno)) throw_errno(errno);
-}
-
-void TaskAppends::record_read(const std::string& path, std::uint64_t position) {
-  if (recent_reads_.size() == max_recent_read_count) recent_reads_.pop_front();
-  recent_reads_.emplace_back(position, path);
-}
-
-void TaskAppends::prepare_replacement(const std::string& path, std::uint64_t position) {
-  if (std::ranges::count(recent_reads_, std::pair(position, path)) != 0) return record_append(path, position);
-  prepare_truncation(path);
 }
 
 void TaskAppends::prepare_truncation(const std::string& path) {

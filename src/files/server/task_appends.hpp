@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "files/server/file_view.hpp"
@@ -18,14 +17,9 @@ class TaskAppends {
   void record_append(const std::string& path, std::uint64_t position);
   /// The same through a descriptor that the task at `previous_position` has left open.
   void record_kept_descriptor(const std::string& path, std::uint64_t previous_position, std::uint64_t position);
-  /// A task is about to truncate `path`. Throws Error if such a descriptor precedes this epoch's checkpoint, since the
-  /// task then opens the file only because the new process lacks that descriptor.
+  /// A task is about to truncate or replace `path`. Throws Error if such a descriptor precedes this epoch's checkpoint,
+  /// since the task then opens the file only because the new process lacks that descriptor.
   void prepare_truncation(const std::string& path);
-  /// The task at `position` opens `path` for reading.
-  void record_read(const std::string& path, std::uint64_t position);
-  /// It is about to give `path` another content. That counts as an append if it has read the file, and otherwise as a
-  /// truncation.
-  void prepare_replacement(const std::string& path, std::uint64_t position);
   /// A task is about to remove `path`.
   void forget_appends(const std::string& path);
 
@@ -40,8 +34,7 @@ class TaskAppends {
   void refuse_repeated_append(const std::string& path);
 
   FileView& view_;
-  std::map<std::string, LastAppend> last_appends_;                  ///< Of this process, by path.
-  std::deque<std::pair<std::uint64_t, std::string>> recent_reads_;  ///< Positions and paths.
+  std::map<std::string, LastAppend> last_appends_;  ///< Of this process, by path.
 };
 
 }  // namespace reprise::files
