@@ -84,6 +84,14 @@ void define_handles(py::module_& module) {
              return PythonAccess{field, tiles.get_tiles().handle};
            })
       .def("__getitem__", [](py::handle field, py::handle key) { return field.attr("_read_values")(key); })
+      // A jump of loop state creates new objects, also for the keys of a dictionary.
+      .def("__hash__", [](const PythonField& field) { return field.handle.slot; })
+      .def(
+          "__eq__",
+          [](const PythonField& field, const PythonField& other) {
+            return field.handle.slot == other.handle.slot && field.handle.generation == other.handle.generation;
+          },
+          py::is_operator())
       .def_property_readonly("dtype", [](const PythonField& field) { return field.type->dtype; })
       .def_property_readonly(
           "_handle", [](const PythonField& field) { return std::pair(field.handle.slot, field.handle.generation); });

@@ -261,7 +261,7 @@ class Runtime {
     state.counter_size = state.bytes.size();
     state.end_variable();
     ((state.save(rest), state.end_variable()), ...);
-    if (!state.view_bounds.empty()) record_view_bounds(state.view_bounds);
+    record_view_bounds(state.view_bounds);
     if (!exchange_loop_state(state)) return;
     first.load(state, first.address);
     (state.load(rest), ...);

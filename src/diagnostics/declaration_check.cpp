@@ -30,7 +30,7 @@ void poison_discarded_elements(const TaskContext& context, std::byte poison) {
 }
 
 /// Returns the offsets in an element of the discarded view `index` that can be a structure's padding: the task has left
-/// the poison there in every element, and they end at an alignment that exceeds their number.
+/// the poison there in every element, and they end at an alignment of at most 8 bytes that exceeds their number.
 std::vector<std::size_t> find_padding(const TaskContext& first, const TaskContext& second, std::size_t index) {
   const auto [element, privilege, shape] = first.access_types[index];
   if (privilege != Privilege::write_discard || element.stored_scalar != ScalarType::none ||
@@ -47,7 +47,7 @@ std::vector<std::size_t> find_padding(const TaskContext& first, const TaskContex
   std::vector<std::size_t> offsets;
   for (std::size_t begin = 0, end = 0; begin < element.size; begin = end + 1) {
     for (end = begin; end < element.size && !is_assigned[end];) ++end;
-    if (begin == 0 || end - begin >= std::size_t{1} << std::countr_zero(end | element.size)) continue;
+    if (begin == 0 || end - begin >= std::size_t{1} << std::countr_zero(end | element.size | alignof(double))) continue;
     for (std::size_t offset = begin; offset < end; ++offset) offsets.push_back(offset);
   }
   return offsets;

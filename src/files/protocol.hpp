@@ -154,8 +154,9 @@ enum class Operation : std::uint8_t {
   /// `value` is 1 if code outside tasks has started a child.
   report_task_message,
   report_published_outputs,
-  report_stalled_task,    ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
-  report_stalled_launch,  ///< The same, but the issuing thread waits for tasks.
+  report_stalled_task,     ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
+  report_stalled_launch,   ///< The same, but the issuing thread waits for tasks.
+  report_stalled_command,  ///< The same, but it runs that task itself, before it starts a command.
   /// `value` is the checkpoint's position. `flags` is 1 for a resume, and 2 for one with Resume::is_legacy_branch.
   expect_records,
   start_execution,

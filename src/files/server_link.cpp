@@ -178,6 +178,7 @@ void report_stalled_task(const std::string& task) { report_stall(Operation::repo
 void report_stalled_launch(const std::string& task) {
   if (has_server()) report_stall(Operation::report_stalled_launch, task);
 }
+void report_stalled_command(const std::string& task) { report_stall(Operation::report_stalled_command, task); }
 
 std::uint64_t count_long_waits() { return get_counters().long_wait_count; }
 

@@ -42,6 +42,8 @@ void report_published_outputs();
 void report_stalled_task(const std::string& task);
 /// The same while the issuing thread waits for tasks.
 void report_stalled_launch(const std::string& task);
+/// Restarts the run with synchronous launches.
+void report_stalled_command(const std::string& task);
 /// For any thread. Increases while a file call of the program or of a child has been waiting for rank 0 for seconds.
 std::uint64_t count_long_waits();
 

@@ -93,7 +93,11 @@ void prepare_library_lock() {
 /// they run only on this thread.
 void prepare_command() {
   const RuntimeOptions& options = hooked_frontend.load()->context.options;
-  wait_for_outputs(0, has_outputs && options.worker_count == 1 && options.node_count > 1);
+  const bool should_drain = has_outputs && options.worker_count == 1 && options.node_count > 1;
+  // Any of those tasks may need a lock that the caller holds.
+  std::optional<StallDetector> detector;
+  if (should_drain && !options.are_launches_synchronous) detector.emplace(files::report_stalled_command);
+  wait_for_outputs(0, should_drain);
 }
 
 bool is_in_task() { return active_task.type != nullptr; }

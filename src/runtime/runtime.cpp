@@ -266,7 +266,7 @@ bool Runtime::exchange_loop_state(detail::LoopState& state) {
 }
 
 void Runtime::record_view_bounds(const std::vector<const void*>& bounds) {
-  if (frontend_->initial_view_bounds.empty()) frontend_->initial_view_bounds = bounds;
+  if (!frontend_->initial_view_bounds) frontend_->initial_view_bounds = bounds;
   frontend_->have_loop_views_moved = bounds != frontend_->initial_view_bounds;
 }
 

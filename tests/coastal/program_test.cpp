@@ -305,6 +305,7 @@ TEST(CoastalProgram, ZarrSnapshotHasTheValuesOfTheNetcdfOne) {
 import numpy, xarray
 expected, actual = (xarray.open_dataset('snapshot_0000020.' + suffix) for suffix in ('nc', 'zarr'))
 topology = ['mesh', 'node_x', 'node_y', 'face_nodes']
+assert {variable.attrs.pop('reprise_writer', None) for variable in actual.variables.values()} == {'save_fields', None}
 xarray.testing.assert_identical(actual.drop_vars(topology), expected.drop_vars(topology))
 assert actual.elevation.isnull().any() and all(actual[name].attrs == expected[name].attrs for name in topology)
 for name in ('node_x', 'node_y'):

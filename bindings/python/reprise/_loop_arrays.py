@@ -99,6 +99,10 @@ def list_objects(value: Any, objects: list[Any]) -> list[Any]:
     return objects
 
 
+def is_resizable(value: Any) -> bool:
+    return isinstance(value, np.ndarray) and value.flags.owndata
+
+
 class InitialObjects:
     """The objects of the first iteration, for which the program may have other names. A jump changes them in place."""
 
@@ -110,18 +114,25 @@ class InitialObjects:
         """Returns the index among the initial objects of each of list_objects(variables), or -1."""
         objects = list_objects(variables, [])
         if self.objects is None:
-            self.objects = objects
+            # A further reference would keep the program from resizing an array.
+            self.objects = [None if is_resizable(initial) else initial for initial in objects]
             self.indices = {id(initial): index for index, initial in enumerate(objects)}
         return [self.indices.get(id(current), -1) for current in objects]
 
-    def adopt_values(self, saved: Any, indices: Iterator[int]) -> Any:
+    def restore_values(self, saved: Any, indices: list[int], variables: tuple[Any, ...]) -> Any:
         """Returns saved, with its content in the initial objects where the result of find_indices names them."""
+        objects = list(self.objects or [])
+        for index, current in zip(self.find_indices(variables), list_objects(variables, [])):
+            if index >= 0:
+                objects[index] = current
+        return self.adopt_values(saved, iter(indices), objects)
+
+    def adopt_values(self, saved: Any, indices: Iterator[int], objects: list[Any]) -> Any:
         if type(saved) is tuple:
-            return tuple(self.adopt_values(member, indices) for member in saved)
+            return tuple(self.adopt_values(member, indices, objects) for member in saved)
         if type(saved) not in TRACKED_TYPES:
             return saved
         index = next(indices)
-        objects = self.objects or []
         target = objects[index] if 0 <= index < len(objects) and type(objects[index]) is type(saved) else saved
         if isinstance(saved, np.ndarray):
             if (target.shape, target.dtype) != (saved.shape, saved.dtype):
@@ -130,11 +141,11 @@ class InitialObjects:
                 target[...] = saved
             return target if target.flags.writeable or target.tobytes() == saved.tobytes() else saved
         if isinstance(saved, dict):
-            items = {key: self.adopt_values(member, indices) for key, member in saved.items()}
+            items = {key: self.adopt_values(member, indices, objects) for key, member in saved.items()}
             target.clear()
             target.update(items)
         elif not isinstance(saved, Field):
-            members = [self.adopt_values(member, indices) for member in saved]
+            members = [self.adopt_values(member, indices, objects) for member in saved]
             target.clear()
             target.extend(members)
         return target

@@ -329,5 +329,5 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         encoded_counter, layouts, *indices = rest[0] if rest else (struct.unpack_from("<q", data)[0], [])
         values = decode_value(encoded, futures, create_array_restorer(layouts))
         if indices:
-            values = INITIAL_OBJECTS.adopt_values(values, iter(indices[0]))
+            values = INITIAL_OBJECTS.restore_values(values, indices[0], variables)
         return decode_value(encoded_counter), *(values if rest else restore_shared_objects(variables, values))

@@ -526,6 +526,8 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
     case Operation::report_stalled_launch:
       throw WorkerConflictError(request.paths[0] + " waits for a lock while the program waits for it");
+    case Operation::report_stalled_command:
+      throw LaunchConflictError(request.paths[0] + " waits for a lock while the program starts a command");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       base_directory_.expect_directory(request.paths[0]);
