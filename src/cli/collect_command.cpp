@@ -112,7 +112,10 @@ class Collector {
     if (!are_outputs_local_) erase_removed_outputs(records);
     for (OutputRecord& record : records) {
       if (record.is_directory() && record.history_stamp.empty()) release.paths.push_back(base_directory / record.path);
-      if (record.history_change.position == 0 && is_released(record)) continue;
+      if (record.history_change.position == 0 && is_released(record)) {
+        if (!record.history_stamp.empty()) histories.add_released_record(record);
+        continue;
+      }
       insert_packs(packs_, record.packs);
       if (!record.history_stamp.empty()) {
         if (record.end_position == 0) histories.add_entry(std::move(record));

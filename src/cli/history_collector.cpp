@@ -30,6 +30,10 @@ void HistoryCollector::add_entry(storage::OutputRecord entry) {
   copies_[disk_.resolve_path(entry.path)].push_back(std::move(entry));
 }
 
+void HistoryCollector::add_released_record(const storage::OutputRecord& record) {
+  released_stamps_[disk_.resolve_path(record.path)][record.position] = history::decode_stamp(record.history_stamp);
+}
+
 bool HistoryCollector::has_base(const storage::OutputRecord& base) const {
   return disk_.exists(Path(base.path) / history::metadata_name) &&
          history::HistoryStore(disk_, base.path).find_record(history::decode_stamp(base.base_stamp));
@@ -51,6 +55,7 @@ void HistoryCollector::add_final_changes(std::span<const files::OutputChange> ch
 }
 
 std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes) {
+  if (!has_rank_zero_) rename_collected_stores();
   std::multimap<std::uint64_t, std::pair<Path, output::RecordCopies>> generations;  // By the position of their name.
   std::vector<std::pair<Path, output::RecordCopies>> ended_generations;
   for (auto& [target, copies] : copies_) {
@@ -79,8 +84,27 @@ std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes)
     }
   }
   if (!failures.empty()) throw Error(fmt::to_string(fmt::join(failures, "\n")));
-  for (const auto& [target, generation] : ended_generations) remove_generation(target, generation);
+  for (const auto& [target, generation] : ended_generations) remove_generation(target, generation, creation_notes);
   return byte_count;
+}
+
+void HistoryCollector::rename_collected_stores() {
+  std::multimap<std::uint64_t, Path> targets;  // By the position of their name.
+  for (const auto& [target, name] : names_) {
+    if (released_stamps_.contains(name.source)) targets.emplace(name.position, target);
+  }
+  for (const auto& [position, target] : targets) {
+    const Name& name = names_.at(target);
+    const auto& stamps = released_stamps_.at(name.source);
+    const auto end = stamps.lower_bound(name.source_position);
+    if (end == stamps.begin() || disk_.exists(target) || !disk_.exists(name.source / history::metadata_name) ||
+        !history::HistoryStore(disk_, name.source).find_record(std::prev(end)->second))
+      continue;
+    create_directories(disk_, target.parent_path());
+    disk_.rename(name.source, target);
+    disk_.sync_directory(target.parent_path());
+    disk_.sync_directory(name.source.parent_path());
+  }
 }
 
 std::uint64_t HistoryCollector::restore_generation(const Path& target, output::RecordCopies generation,
@@ -123,11 +147,17 @@ void HistoryCollector::link_to_earlier_job(const Path& target, storage::OutputRe
   first_record.history_stamp = history::encode_stamp(stamp);
 }
 
-void HistoryCollector::remove_generation(const Path& target, output::RecordCopies generation) {
-  if (!disk_.exists(target / history::metadata_name) || !output::is_whole_store(generation) ||
-      output::count_stored_copies(disk_, target, generation, read_blocks_) !=
-          history::HistoryStore(disk_, target).get_record_count())
-    return;
+void HistoryCollector::remove_generation(const Path& target, output::RecordCopies generation,
+                                         const CreationNotes* creation_notes) {
+  if (!disk_.exists(target / history::metadata_name) || !output::is_whole_store(generation)) return;
+  const history::HistoryStore store(disk_, target);
+  const std::size_t record_count = store.get_record_count();
+  // A former rank 0 may have a last record that an extension has superseded.
+  const bool may_have_superseded_record = creation_notes != nullptr && creation_notes->has_writer_since(1) &&
+                                          record_count > 1 && record_count <= generation.size();
+  const std::size_t expected_count = record_count - (may_have_superseded_record ? 1 : 0);
+  if (may_have_superseded_record) generation = generation.first(expected_count);
+  if (output::count_stored_copies(disk_, target, generation, read_blocks_) != expected_count) return;
   output::call_with_staging_path(target, [&](const Path& staging_path) {
     disk_.create_directory(staging_path);
     output::move_store_aside(disk_, target, context_.backup_directory, staging_path);

@@ -18,6 +18,8 @@ class HistoryCollector {
 
   /// `entry` is a record with copies or a change of a name, from the catalog.
   void add_entry(storage::OutputRecord entry);
+  /// An earlier collection has restored `record`, and released its copies.
+  void add_released_record(const storage::OutputRecord& record);
   /// Whether the store at the path of `base` has its last record, and perhaps later ones.
   [[nodiscard]] bool has_base(const storage::OutputRecord& base) const;
   /// Follows the entries. The program has made these changes, some of them after the checkpoint.
@@ -35,11 +37,13 @@ class HistoryCollector {
   };
 
   void add_name(const Path& path, Name name);
+  /// Repeats the program's renames for the stores that an earlier collection has restored on this machine.
+  void rename_collected_stores();
   std::uint64_t restore_generation(const Path& target, output::RecordCopies generation, CreationNotes* creation_notes);
   /// Makes `first_record` follow the records of an earlier job, which only the store on this machine has.
   void link_to_earlier_job(const Path& target, storage::OutputRecord& first_record) const;
-  /// Removes the store at `target` if an earlier collection has restored it from `generation`.
-  void remove_generation(const Path& target, output::RecordCopies generation);
+  /// Removes the store at `target` if an earlier collection or a former rank 0 has begun it with `generation`.
+  void remove_generation(const Path& target, output::RecordCopies generation, const CreationNotes* creation_notes);
 
   Disk& disk_ = get_system_disk();
   const output::BlockReader read_blocks_;
@@ -49,6 +53,8 @@ class HistoryCollector {
   const bool has_earlier_collection_;
   std::map<Path, std::vector<storage::OutputRecord>> copies_;  ///< By target.
   std::map<Path, Name> names_;                                 ///< The last change of each path.
+  /// By target and position.
+  std::map<Path, std::map<std::uint64_t, history::RecordStamp>> released_stamps_;
 };
 
 }  // namespace reprise::cli

@@ -18,6 +18,7 @@ from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, read_tree
 from harness.verdict import Verdict
 
+DEFAULT_SEEDS = [*range(8), 215, 267]  # The last two collect a history that an extension has renamed.
 MACHINE_COUNT = 4
 PERIOD_LENGTH = 9
 CHECKPOINT_OPTIONS = ["--checkpoint-interval", 1000]
@@ -190,7 +191,8 @@ def check_sequences(scenario: Scenario) -> Verdict:
     os.environ["REPRISE_DIRECT_PATHS"] = str(scenario.create_directory("faults"))
     model = scenario.build_program("model.cpp")
     network = Network(MACHINE_COUNT)
-    seeds = range(*map(int, os.environ.get("HISTORY_SEEDS", "0:8").split(":")))
+    selection = os.environ.get("HISTORY_SEEDS")
+    seeds = list(range(*map(int, selection.split(":")))) if selection else DEFAULT_SEEDS
     failures = []
     for seed in seeds:
         is_local = seed % 4 != 3
