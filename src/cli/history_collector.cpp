@@ -44,7 +44,8 @@ void HistoryCollector::add_final_changes(std::span<const files::OutputChange> ch
     const Path directory = Path(change.path).parent_path();
     const Path source = Path(change.source_path).parent_path();
     const bool is_group_file = Path(change.path).filename() == history::group_name;
-    if (const Path store = output::find_ended_store(change); copies_.contains(store)) {
+    if (const Path store = output::find_ended_store(change);
+        copies_.contains(store) || released_stamps_.contains(store)) {
       add_name(store, {change.position});
     } else if (is_group_file && copies_.contains(source)) {
       add_name(directory, {change.position, source, change.source_position});
@@ -55,7 +56,7 @@ void HistoryCollector::add_final_changes(std::span<const files::OutputChange> ch
 }
 
 std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes) {
-  if (!has_rank_zero_) rename_collected_stores();
+  if (!has_rank_zero_) update_collected_stores();
   std::multimap<std::uint64_t, std::pair<Path, output::RecordCopies>> generations;  // By the position of their name.
   std::vector<std::pair<Path, output::RecordCopies>> ended_generations;
   for (auto& [target, copies] : copies_) {
@@ -88,22 +89,31 @@ std::uint64_t HistoryCollector::restore_histories(CreationNotes* creation_notes)
   return byte_count;
 }
 
-void HistoryCollector::rename_collected_stores() {
-  std::multimap<std::uint64_t, Path> targets;  // By the position of their name.
+bool HistoryCollector::has_released_record(const Path& target, std::uint64_t end_position) const {
+  const auto stamps = released_stamps_.find(target);
+  if (stamps == released_stamps_.end() || !disk_.exists(target / history::metadata_name)) return false;
+  const history::HistoryStore store(disk_, target);
+  return std::any_of(stamps->second.begin(), stamps->second.lower_bound(end_position),
+                     [&](const auto& entry) { return store.find_record(entry.second).has_value(); });
+}
+
+void HistoryCollector::update_collected_stores() {
+  std::multimap<std::uint64_t, Path> renamed_targets;  // By the position of their name.
   for (const auto& [target, name] : names_) {
-    if (released_stamps_.contains(name.source)) targets.emplace(name.position, target);
+    if (!name.source.empty()) renamed_targets.emplace(name.position, target);
   }
-  for (const auto& [position, target] : targets) {
+  for (const auto& [position, target] : renamed_targets) {
     const Name& name = names_.at(target);
-    const auto& stamps = released_stamps_.at(name.source);
-    const auto end = stamps.lower_bound(name.source_position);
-    if (end == stamps.begin() || disk_.exists(target) || !disk_.exists(name.source / history::metadata_name) ||
-        !history::HistoryStore(disk_, name.source).find_record(std::prev(end)->second))
-      continue;
+    if (disk_.exists(target) || !has_released_record(name.source, name.source_position)) continue;
     create_directories(disk_, target.parent_path());
     disk_.rename(name.source, target);
     disk_.sync_directory(target.parent_path());
     disk_.sync_directory(name.source.parent_path());
+  }
+  for (const auto& [target, name] : names_) {
+    if (name.source.empty() && has_released_record(target, name.position) &&
+        released_stamps_.at(target).rbegin()->first < name.position)
+      remove_store(target);
   }
 }
 
@@ -157,7 +167,10 @@ void HistoryCollector::remove_generation(const Path& target, output::RecordCopie
                                           record_count > 1 && record_count <= generation.size();
   const std::size_t expected_count = record_count - (may_have_superseded_record ? 1 : 0);
   if (may_have_superseded_record) generation = generation.first(expected_count);
-  if (output::count_stored_copies(disk_, target, generation, read_blocks_) != expected_count) return;
+  if (output::count_stored_copies(disk_, target, generation, read_blocks_) == expected_count) remove_store(target);
+}
+
+void HistoryCollector::remove_store(const Path& target) {
   output::call_with_staging_path(target, [&](const Path& staging_path) {
     disk_.create_directory(staging_path);
     output::move_store_aside(disk_, target, context_.backup_directory, staging_path);

@@ -18,7 +18,7 @@ class HistoryCollector {
 
   /// `entry` is a record with copies or a change of a name, from the catalog.
   void add_entry(storage::OutputRecord entry);
-  /// An earlier collection has restored `record`, and released its copies.
+  /// `record` has no copies: an earlier collection has released them, or it only marks a checkpoint.
   void add_released_record(const storage::OutputRecord& record);
   /// Whether the store at the path of `base` has its last record, and perhaps later ones.
   [[nodiscard]] bool has_base(const storage::OutputRecord& base) const;
@@ -37,13 +37,17 @@ class HistoryCollector {
   };
 
   void add_name(const Path& path, Name name);
-  /// Repeats the program's renames for the stores that an earlier collection has restored on this machine.
-  void rename_collected_stores();
+  /// Whether the store at `target` has a released record of that path before `end_position`.
+  [[nodiscard]] bool has_released_record(const Path& target, std::uint64_t end_position) const;
+  /// Repeats the program's renames and removals for the stores that an earlier collection has restored here.
+  void update_collected_stores();
   std::uint64_t restore_generation(const Path& target, output::RecordCopies generation, CreationNotes* creation_notes);
   /// Makes `first_record` follow the records of an earlier job, which only the store on this machine has.
   void link_to_earlier_job(const Path& target, storage::OutputRecord& first_record) const;
   /// Removes the store at `target` if an earlier collection or a former rank 0 has begun it with `generation`.
   void remove_generation(const Path& target, output::RecordCopies generation, const CreationNotes* creation_notes);
+  /// Moves the store at `target` into the backup directory.
+  void remove_store(const Path& target);
 
   Disk& disk_ = get_system_disk();
   const output::BlockReader read_blocks_;

@@ -18,7 +18,7 @@ from harness.scenario import Scenario, run_scenario
 from harness.trees import describe_difference, read_tree
 from harness.verdict import Verdict
 
-DEFAULT_SEEDS = [*range(8), 215, 267]  # The last two collect a history that an extension has renamed.
+DEFAULT_SEEDS = [*range(8), 215, 267, 7423]  # In the last three, an extension renames or removes a history.
 MACHINE_COUNT = 4
 PERIOD_LENGTH = 9
 CHECKPOINT_OPTIONS = ["--checkpoint-interval", 1000]
