@@ -1,9 +1,12 @@
 #!/usr/bin/env bash
 # Runs one stage of the checks, and prints its result, wall time and CPU time. If STAGE_RESULTS names a file, the line is
-# appended there too. Usage: run-stage.sh NAME COMMAND [ARGUMENT...]
+# appended there too, and the output is copied to NAME.log in the same directory.
+# Usage: run-stage.sh NAME COMMAND [ARGUMENT...]
 set -uo pipefail
 name=$1
 shift
+
+[[ -z ${STAGE_RESULTS:-} ]] || exec > >(tee "$(dirname "$STAGE_RESULTS")/$name.log") 2>&1
 
 # Tests that start make must not inherit the options of this one.
 env --unset=MAKEFLAGS --unset=MAKELEVEL "$@"
