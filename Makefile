@@ -5,13 +5,13 @@ FURTHER_STAGES ?=
 
 CONFIGURE = cmake -G Ninja --log-level=WARNING -DREPRISE_UNITY_TESTS=ON $(CMAKE_FLAGS)
 STAGE = scripts/run-stage.sh $@
-# Leaves the cores to the tests of another configuration whenever those need them.
+# The tests have timeouts, so each suite runs alone. The other long stages share its lock.
+SHARED_LOCK = flock --shared --close Makefile
+RUN_TESTS = flock --exclusive --close Makefile $(STAGE) $(1) scripts/run-tests.sh $(2) --parallel $(JOBS) $(CTEST_FLAGS)
+# Leaves the cores to test-toolchain and test-numpy, whose programs have timeouts too.
 IN_BACKGROUND = chrt --idle 0
-# The sanitizers' tests wait for their builds. So the builds hold this lock, and clang-tidy starts when they have ended.
+# Saves memory: the sanitizer builds hold this lock, and clang-tidy starts when they have ended.
 BUILD_LOCK = CMakeLists.txt
-TEST_JOBS = $(JOBS)
-# The tests of the release build have timeouts that those of the sanitizers would break, so a lock keeps them apart.
-RUN_TESTS = flock $(1) --close Makefile $(STAGE) $(2) scripts/run-tests.sh $(3) --parallel $(TEST_JOBS) $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
@@ -37,7 +37,7 @@ demo: demo-programs
 conda-package:
 	scripts/build-conda-package.sh
 
-# The stages run at the same time, and a failure ends only those that depend on it.
+# A failure ends only the stages that depend on it.
 test: test-packages
 	@$(MAKE) --no-print-directory --jobs --keep-going $(FURTHER_STAGES) test-release test-asan test-tsan
 
@@ -46,12 +46,10 @@ test-packages:
 
 build-release: test-packages
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
-	$(STAGE) ninja -C build -j $(JOBS) -k 0 --quiet
+	$(SHARED_LOCK) $(STAGE) ninja -C build -j $(JOBS) -k 0 --quiet
 
-# These tests use less than half of the cores that they reserve, since most wait for timers.
-test-release: TEST_JOBS = $(shell echo $$(($(JOBS) * 4 / 3)))
 test-release: build-release
-	$(call RUN_TESTS,--exclusive,,build)
+	$(call RUN_TESTS,,build)
 
 # Sanitizers make GCC warn falsely, so warnings are no errors here. AddressSanitizer compiles a quarter faster with -Og.
 build-asan: SANITIZERS = address,undefined
@@ -61,21 +59,22 @@ build-tsan: OPTIMIZATION = -O1
 build-asan build-tsan: test-packages
 	$(CONFIGURE) -B $@ -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='$(OPTIMIZATION) -D_GLIBCXX_ASSERTIONS' \
 	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF -DREPRISE_UNITY_BUILD=ON
-	flock --shared --close $(BUILD_LOCK) $(STAGE) $(IN_BACKGROUND) ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
+	$(SHARED_LOCK) flock --shared --close $(BUILD_LOCK) $(STAGE) $(IN_BACKGROUND) \
+	  ninja -C $@ -j $(JOBS) -k 0 --quiet sanitize_tests
 
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
 test-asan test-tsan: test-%: build-%
-	$(call RUN_TESTS,--shared,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
+	$(call RUN_TESTS,$(shell setarch -R echo setarch -R 2>/dev/null),$<) --label-regex sanitize
 
 test-timed: build-release
 	cmake --install build --prefix build/timed-prefix >/dev/null
 	xargs tests/bugs/check.py build/timed-prefix --jobs $$(($(JOBS) / 4 + 1)) <tests/bugs/timed-cases.txt
 
 test-toolchain:
-	JOBS=$(JOBS) $(STAGE) scripts/check-current-toolchain.sh
+	JOBS=$(JOBS) $(SHARED_LOCK) $(STAGE) scripts/check-current-toolchain.sh
 
 test-numpy: build-release
-	$(STAGE) scripts/check-current-numpy.sh
+	$(SHARED_LOCK) $(STAGE) scripts/check-current-numpy.sh
 
 test-newest:
 	CONDA_VERSIONS=$(or $(CONDA_VERSIONS),newest) $(MAKE) --keep-going test-toolchain test-numpy
@@ -107,9 +106,8 @@ lint-harness: lint-packages
 # Clang finds deprecated calls inside GCC 12's std::stable_sort. GCC reports those of this project. Huge pages save a tenth.
 lint-tidy: lint-packages
 	CXXFLAGS= $(CONFIGURE) -B build-lint -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON -DREPRISE_UNITY_BUILD=ON
-	flock --exclusive $(BUILD_LOCK) true
-	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 $(STAGE) $(IN_BACKGROUND) run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint \
-	  -extra-arg=-Wno-deprecated-declarations '\.(c|cpp|cxx)$$'
+	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 $(SHARED_LOCK) flock --exclusive --close $(BUILD_LOCK) $(STAGE) $(IN_BACKGROUND) \
+	  run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build-lint -extra-arg=-Wno-deprecated-declarations '\.(c|cpp|cxx)$$'
 
 lint-packages:
 	@scripts/install-packages.sh test lint

@@ -14,12 +14,12 @@ rm -rf "$installation"
 "$prefix/bin/python" -m venv --system-site-packages --without-pip "$installation"
 python=$installation/bin/python
 export CMAKE_BUILD_PARALLEL_LEVEL=${JOBS:-$(nproc)}
-# -Og compiles faster than any other level, -O0 included. The idle priority leaves the cores to tests that run meanwhile.
+# -Og compiles faster than any other level, -O0 included.
 export CXXFLAGS="${CXXFLAGS:-} -Og"
-CMAKE_ARGS="-DCMAKE_PREFIX_PATH=$prefix -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON" chrt --idle 0 "$python" -m pip install --quiet \
+CMAKE_ARGS="-DCMAKE_PREFIX_PATH=$prefix -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON" "$python" -m pip install --quiet \
   --no-build-isolation --no-index -Cbuild-dir="$build/pip" -Ccmake.build-type=None \
   -Ccmake.define.CMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' .
-chrt --idle 0 cmake --build "$build/pip" --target mixed -- --quiet
+cmake --build "$build/pip" --target mixed -- --quiet
 packaging/conda/check-installation.sh "$installation" "$python"
 
 run_program() {
