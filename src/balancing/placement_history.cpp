@@ -35,8 +35,9 @@ void PlacementHistory::add_window(double time_seconds, const LoadWindow& window)
   interval.end_seconds = time_seconds;
   interval.measured_seconds += window.elapsed_seconds;
   for (const NodeLoad& node : window.nodes) {
-    for (const TileLoad& load : node.tiles)
-      interval.task_seconds[node.node] += load.seconds / static_cast<float>(node.worker_count);
+    // The tiles' loads are estimates for the tasks that were issued, whereas this is the time of those that have run.
+    const double task_share = (node.busy_seconds - node.overhead_seconds) / std::max(node.elapsed_seconds, 1e-9F);
+    interval.task_seconds[node.node] += static_cast<float>(task_share * window.elapsed_seconds / node.worker_count);
   }
 }
 

@@ -1,6 +1,9 @@
 #include "engine/load_monitor.hpp"
 
+#include <numeric>
+
 #include "balancing/float_exception_mask.hpp"
+#include "balancing/tile_totals.hpp"
 
 namespace reprise {
 namespace {
@@ -48,8 +51,9 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
 }
 
 void LoadMonitor::record_wait(std::uint64_t future_position) {
-  // A value from before the previous wait lags behind, so waiting for it does not synchronize the nodes.
-  if (future_position < std::exchange(last_wait_position_, stream_.position)) return;
+  // Waiting for a value that lags behind does not synchronize the nodes.
+  const std::uint64_t previous_position = std::exchange(last_wait_position_, stream_.position);
+  if (future_position < std::midpoint(previous_position, stream_.position)) return;
   if (phases_.size() == max_stored_phase_count) phases_.pop_front();
   phases_.push_back({stream_.position, static_cast<std::uint32_t>(std::exchange(phase_digest_, 0) >> 32)});
 }
@@ -143,15 +147,8 @@ std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::
   // A node that is ahead knows further phases, but all nodes must give a task the same id.
   const auto phases_end = std::ranges::lower_bound(phases_, request.end_position, {}, &Phase::end_position);
   for (auto phase = phases_.begin(); phase != phases_end; ++phase) ++occurrence_counts[phase->id];
-  struct Totals {
-    std::uint64_t task_count = 0;  ///< In the window.
-    // Since the previous window.
-    std::uint32_t sample_count = 0;
-    std::uint64_t timed_task_count = 0;
-    Duration duration{};
-  };
-  absl::flat_hash_map<std::pair<TileId, std::uint32_t>, Totals> totals;
-  const auto get_totals = [&](TileId tile, std::uint64_t position) -> Totals& {
+  TileTotalsMap totals;
+  const auto get_totals = [&](TileId tile, std::uint64_t position) -> TileTotals& {
     const auto phase = std::ranges::upper_bound(phases_.begin(), phases_end, position, {}, &Phase::end_position);
     const bool is_known = phase != phases_end && occurrence_counts[phase->id] >= min_phase_occurrence_count;
     return totals[{tile, is_known ? phase->id : 0}];
@@ -161,7 +158,7 @@ std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::
   };
   for (std::size_t index = 0; index < samples_.size(); ++index) {
     const TaskSampler::Sample& sample = samples_[index];
-    Totals& entry = get_totals(sample.tile, sample.position);
+    TileTotals& entry = get_totals(sample.tile, sample.position);
     if (is_in_window(sample.position)) entry.task_count += sample.task_count;
     if (index < old_sample_count) continue;
     ++entry.sample_count;
@@ -174,17 +171,7 @@ std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::
   });
   std::erase_if(samples_, [&](const TaskSampler::Sample& sample) { return sample.position < request.end_position; });
   if (phases_end - phases_.begin() > kept_phase_count) phases_.erase(phases_.begin(), phases_end - kept_phase_count);
-  std::vector<TileLoad> loads;
-  loads.reserve(totals.size());
-  for (const auto& [key, entry] : totals) {
-    if (entry.task_count == 0) continue;
-    const auto task_count = static_cast<float>(entry.task_count);
-    const float task_seconds =
-        convert_to_seconds(entry.duration) / std::max(1.0F, static_cast<float>(entry.timed_task_count));
-    loads.push_back({key.first, key.second, entry.sample_count, task_count, task_count * task_seconds});
-  }
-  std::ranges::sort(loads, {}, [](const TileLoad& load) { return std::pair(load.tile, load.phase); });
-  return loads;
+  return compute_tile_loads(totals);
 }
 
 }  // namespace reprise
