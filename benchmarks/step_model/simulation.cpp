@@ -151,8 +151,9 @@ class Simulation {
       const auto scale = [&](double seconds) { return static_cast<float>(node.slowness_sum * seconds); };
       // A node measures its sends only.
       const float message_seconds = scale(parameters_.peer_seconds * static_cast<double>(node.peers.size()) / 2);
-      window.nodes.push_back({{index, 1, static_cast<float>(elapsed_seconds),
-                               message_seconds + scale(parameters_.fixed_seconds), message_seconds, 0}});
+      window.nodes.push_back(
+          {{index, 1, static_cast<float>(elapsed_seconds), message_seconds + scale(parameters_.fixed_seconds),
+            message_seconds, 0, static_cast<float>(2 * parameters_.latency_seconds)}});
     }
     for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
       reprise::NodeLoad& load = window.nodes[homes_[tile]];
@@ -171,7 +172,8 @@ class Simulation {
   void run_balancer() {
     if (!moves_.empty() && step_ >= migration_step_) apply_migration();
     const double time = nodes_[0].time;
-    if (!moves_.empty() || step_ == window_step_ || time < window_time_ + parameters_.window_seconds) return;
+    const double window_seconds = std::max(parameters_.window_seconds, balancer_.get_min_window_seconds());
+    if (!moves_.empty() || step_ == window_step_ || time < window_time_ + window_seconds) return;
     moves_ = balancer_.add_window(take_window(time - std::exchange(window_time_, time)), tile_map_,
                                   tile_bytes * static_cast<double>(tiles_.size()));
     migration_step_ = step_ + parameters_.migration_lag;

@@ -31,6 +31,14 @@ constexpr int max_set_up_window_count = 8;
 /// Beside a plan that gains and moves these shares, a new partition costs little more.
 constexpr double large_plan_gain = 0.15;
 constexpr double large_plan_tile_share = 0.04;
+/// From this wait share on, the nodes count as mostly waiting.
+constexpr double min_waiting_share = 0.4;
+/// The windows in which the first map is sought, and in which a restored map is not partitioned again.
+constexpr std::uint64_t start_window_count = 16;
+/// The faults of the initial blocks last, so their migration is due if it is repaid within this time.
+constexpr double first_payback_seconds = 20;
+/// For nodes that only wait for a network of high latency. Shorter windows show bursts that end before a migration.
+constexpr double waiting_window_seconds = 0.6;
 constexpr double utilization_weight = 0.1;
 /// A window keeps the tiles of this many tile counts. Each point count of launches without accesses is a tile count.
 constexpr std::size_t max_tile_count_kinds = 16;
@@ -79,6 +87,8 @@ void merge_load(NodeLoad& total, const NodeLoad& part) {
   total.elapsed_seconds += part.elapsed_seconds;
   total.overhead_seconds += part.overhead_seconds;
   total.message_seconds += part.message_seconds;
+  total.busy_seconds += part.busy_seconds;
+  total.round_trip_seconds = part.round_trip_seconds;
   merge_entries(
       total.tiles, part.tiles, [](const TileLoad& load) { return std::pair(load.tile, load.phase); },
       [](TileLoad& sum, const TileLoad& load) {
@@ -207,7 +217,8 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   if (!merge_window(window)) return {};
   const LoadWindow merged = std::exchange(merged_window_, {});
   if (!has_set_up_ended(merged)) return {};
-  ++window_count_;
+  const bool is_initial_map = tile_map.get_version() == 0;
+  if (++window_count_ == 2 && !is_initial_map) next_partition_window_ = start_window_count;
   // The model never forgets a tile, so it is replaced once most of its tile counts are out of use.
   modelled_tile_counts_.insert(merged_tile_counts_.begin(), merged_tile_counts_.end());
   if (modelled_tile_counts_.size() > 2 * max_tile_count_kinds) {
@@ -228,12 +239,17 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
       current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
-  const Assignment planned = plan_assignment(current, wait_share, tile_map.get_version() == 0);
-  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
-                                get_noise_seconds(wait_share), task_uncertainty_seconds * model_.get_worker_task_rate(),
+  const Assignment planned = plan_assignment(current, wait_share, is_initial_map);
+  double gain_seconds = current.get_run_seconds() - planned.get_run_seconds();
+  // The costs that no node measures may add up to more than the elapsed time.
+  if (model_.has_high_latency() && current.get_run_seconds() > model_.get_elapsed_seconds())
+    gain_seconds *= model_.get_elapsed_seconds() / current.get_run_seconds();
+  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), gain_seconds, get_noise_seconds(wait_share),
+                                task_uncertainty_seconds * model_.get_worker_task_rate(),
                                 static_cast<double>(merged.position_count), get_migration_size(current, planned),
                                 field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
-                                model_.has_stream_changed()})) {
+                                model_.has_stream_changed(),
+                                is_initial_map && is_latency_bound_start(wait_share) ? first_payback_seconds : 0})) {
     return {};
   }
   std::vector<TileMove> moves;
@@ -244,6 +260,15 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
     if (move.source != move.destination) moves.push_back(move);
   }
   return moves;
+}
+
+bool Balancer::is_latency_bound_start(double wait_share) const {
+  return model_.has_high_latency() && wait_share > min_waiting_share && window_count_ < start_window_count;
+}
+
+double Balancer::get_min_window_seconds() const {
+  if (!model_.has_high_latency() || window_count_ < start_window_count) return 0;
+  return get_wait_share(utilization_.get_value()) * waiting_window_seconds;
 }
 
 // Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
@@ -258,9 +283,10 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   if (method_ == BalancingMethod::diffusion) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a
   // distant idle region. After one partition, another helps them only if it removes peers.
-  const bool is_waiting = wait_share > 0.4;
+  const bool is_waiting = wait_share > min_waiting_share;
   if (is_waiting && !is_initial_map && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
-  const bool is_first_large_plan = is_waiting && is_initial_map && is_large_plan(current, diffused);
+  const bool is_first_large_plan =
+      is_waiting && is_initial_map && (is_latency_bound_start(wait_share) || is_large_plan(current, diffused));
   if (window_count_ < next_partition_window_ && !is_first_large_plan) return diffused;
   Assignment partitioned = partition_graph(current);
   diffuse_load(partitioned, wait_share);

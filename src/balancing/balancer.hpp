@@ -23,6 +23,8 @@ class Balancer {
 
   /// Whether the next window should measure the traffic between tiles.
   [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
+  /// The least duration of the next window that is of use.
+  [[nodiscard]] double get_min_window_seconds() const;
 
  private:
   /// Adds `window` to merged_window_, and returns whether that has enough tasks for each tile.
@@ -31,6 +33,8 @@ class Balancer {
   bool has_set_up_ended(const LoadWindow& window);
   [[nodiscard]] double get_noise_seconds(double wait_share) const;
   Assignment plan_assignment(const Assignment& current, double wait_share, bool is_initial_map);
+  /// Whether the nodes wait for a network of high latency, and the run is in its first windows.
+  [[nodiscard]] bool is_latency_bound_start(double wait_share) const;
 
   BalancingMethod method_;
   LoadModel model_;

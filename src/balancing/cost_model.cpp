@@ -86,7 +86,8 @@ double Assignment::get_phase_load(std::uint32_t node, std::size_t phase) const {
   const Node& state = nodes_[node];
   const CostModel::Node& machine = model_->nodes[node];
   const double message_seconds =
-      std::max(0.0, state.cut_seconds) + model_->peer_seconds * static_cast<double>(state.peers.size());
+      machine.blocked_worker_count *
+      (std::max(0.0, state.cut_seconds) + model_->peer_seconds * static_cast<double>(state.peers.size()));
   return (machine.slowness * (state.work[phase] / phase_shares_[phase] + message_seconds) + machine.fixed_seconds) /
          machine.worker_count;
 }

@@ -28,7 +28,8 @@ struct CostModel {
   struct Node {
     double slowness = 1;  ///< The factor by which tasks and messages take longer than on a typical node.
     double worker_count = 1;
-    double fixed_seconds = 0;  ///< Issuing, collectives and other costs that stay when tiles move.
+    double fixed_seconds = 0;         ///< Issuing, collectives and other costs that stay when tiles move.
+    double blocked_worker_count = 1;  ///< The workers that run no task while the node handles a message.
   };
 
   std::vector<PhaseTimes> work;  ///< By vertex.

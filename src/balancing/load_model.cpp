@@ -53,6 +53,10 @@ constexpr double penalty_memory_seconds = 8;
 constexpr double max_slowness_jump = 2;
 /// Slow machines also vary more within a window, which this exponent of their slowness stands for.
 constexpr double risk_aversion = 1.5;
+/// Node 0 is the root of the trees, and shares its machine with the coordinator. It counts as slower by this share for
+/// each node of the run, up to the limit.
+constexpr double root_slowness_per_node = 0.005;
+constexpr double max_root_slowness = 1.5;
 
 using WeightedValues = std::vector<std::pair<double, double>>;
 
@@ -132,6 +136,7 @@ void LoadModel::store_measurements(const LoadWindow& window) {
   }
   for (const NodeLoad& node : window.nodes) {
     nodes_[node.node].totals = node;
+    has_high_latency_ |= node.round_trip_seconds > 0;
     nodes_[node.node].vertices.clear();
     nodes_[node.node].task_rate = 0;
     for (auto load = node.tiles.begin(); load != node.tiles.end();) {
@@ -399,6 +404,7 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
     cost_model_.pinned_vertex = entry->second;
   if (std::exchange(has_stale_edges_, false)) build_edges();
   calibrate_overheads(homes);
+  if (has_high_latency_) add_unmeasured_costs(wait_share);
   return cost_model_;
 }
 
@@ -510,6 +516,25 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
     }
   }
   cost_model_.peer_seconds = peer_seconds + peer_wait_share * total_work / static_cast<double>(nodes_.size());
+}
+
+/// These costs grow with the share of the time for which the nodes wait for messages.
+void LoadModel::add_unmeasured_costs(double wait_share) {
+  // One thread at a time handles a node's messages, and the other workers wait for them.
+  for (CostModel::Node& node : cost_model_.nodes)
+    node.blocked_worker_count = std::lerp(1.0, node.worker_count, wait_share);
+  // A tile with short tasks still has operations to issue, and bytes in each checkpoint, output and recovery.
+  std::map<std::uint32_t, double> mean_work_by_tile_count;
+  for (std::size_t vertex = 0; vertex < tiles_.size(); ++vertex) {
+    const std::uint32_t tile_count = get_tile_count(tiles_[vertex].id);
+    mean_work_by_tile_count[tile_count] += sum_phases(cost_model_.work[vertex]) / tile_count;
+  }
+  for (std::size_t vertex = 0; vertex < tiles_.size(); ++vertex) {
+    const double min_work = wait_share * wait_share * mean_work_by_tile_count[get_tile_count(tiles_[vertex].id)];
+    cost_model_.work[vertex][0] += std::max(0.0, min_work - sum_phases(cost_model_.work[vertex]));
+  }
+  const double root_slowness = 1 + root_slowness_per_node * static_cast<double>(nodes_.size());
+  cost_model_.nodes[0].slowness *= std::lerp(1.0, std::min(root_slowness, max_root_slowness), wait_share);
 }
 
 }  // namespace reprise

@@ -48,6 +48,8 @@ class LoadModel {
   /// Call it once for each window, with the homes during that window. The higher `wait_share` is, the less the
   /// capacity of a node is worth, and the more it counts that the node has been slow at times.
   const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share);
+  /// Whether some node has reported a round trip time.
+  [[nodiscard]] bool has_high_latency() const { return has_high_latency_; }
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.
@@ -121,6 +123,7 @@ class LoadModel {
   double estimate_slowness(Node& node, std::size_t tile_count, double wait_share) const;
   void build_edges();
   void calibrate_overheads(const std::vector<std::uint32_t>& homes);
+  void add_unmeasured_costs(double wait_share);
 
   absl::flat_hash_map<TileId, std::uint32_t> vertices_;
   std::vector<Tile> tiles_;
@@ -134,6 +137,7 @@ class LoadModel {
   CostModel cost_model_;
   std::vector<double> edge_volumes_;
   bool has_stale_edges_ = true;
+  bool has_high_latency_ = false;
 };
 
 }  // namespace reprise

@@ -46,7 +46,8 @@ bool MigrationTrigger::should_migrate(const Plan& plan) {
   const double unit_seconds = unit_migration_seconds_ > 0
                                   ? std::max(unit_migration_seconds_, plan.tile_bytes / max_bytes_per_second)
                                   : initial_unit_seconds + plan.tile_bytes / initial_bytes_per_second;
-  if (lost_seconds_ < plan.migration_size * unit_seconds || !is_certain) return false;
+  const double future_gain_seconds = plan.payback_seconds * plan.predicted_gain / plan.elapsed_seconds;
+  if (lost_seconds_ + future_gain_seconds < plan.migration_size * unit_seconds || !is_certain) return false;
   lost_seconds_ = worthwhile_seconds_ = total_excess_gain_ = 0;
   last_migration_size_ = plan.migration_size;
   return true;

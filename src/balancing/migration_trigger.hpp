@@ -15,6 +15,7 @@ class MigrationTrigger {
     double migration_size = 1;       ///< Proportional to the cost.
     double tile_bytes = 0;           ///< The mean over the tiles, for all their fields.
     bool has_stream_changed = false;
+    double payback_seconds = 0;  ///< For so long, the gain is known to last. It counts as lost already.
   };
 
   /// Call it once for each window.

@@ -34,8 +34,8 @@ PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, M
 
 void PlacementController::on_tick(Duration now) {
   if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
-  const Duration window_duration =
-      std::clamp(planning_factor * planning_duration_, monitor_.get_min_window_duration(), max_window_duration);
+  const Duration window_duration = std::clamp(std::max(planning_factor * planning_duration_, useful_window_duration_),
+                                              monitor_.get_min_window_duration(), max_window_duration);
   if (!requested_window_ && now >= window_start_time_ + window_duration && migrator_.can_propose() &&
       monitor_.get_issued_position() > window_position_) {
     end_window(now);
@@ -64,10 +64,10 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   const FloatExceptionMask mask;
   window.position_count = requested_window_.value().position_count;
   window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
+  history_.add_window(to_seconds(now - start_time_), window);
   if (const auto& outputs = stream_.context.outputs)
     window.nodes[0].overhead_seconds +=
         static_cast<float>(delivery_cost_factor * to_seconds(outputs->take_delivery_cpu_time()));
-  history_.add_window(to_seconds(now - start_time_), window);
   const TileMap& tile_map = stream_.tile_map;
   const NodeSelector::Fields fields = describe_fields(stream_.registry);
   if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
@@ -78,6 +78,8 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
              !moves.empty()) {
     migrator_.propose_tile_map(selector_.apply_moves(tile_map, std::move(moves)));
   }
+  useful_window_duration_ =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(balancer_->get_min_window_seconds()));
   planning_duration_ += (stream_.context.clock->get_time() - now - planning_duration_) / 8;
 }
 

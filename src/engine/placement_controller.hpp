@@ -33,7 +33,8 @@ class PlacementController {
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);
-  Duration planning_duration_{};  ///< A moving average.
+  Duration planning_duration_{};       ///< A moving average.
+  Duration useful_window_duration_{};  ///< The least that the balancer asks for.
 
   Duration window_start_time_{};
   std::uint64_t window_position_ = 0;

@@ -144,6 +144,67 @@ TEST(Balancer, GivesWorkToADistantIdleRegionWhileAllMostlyWait) {
   EXPECT_GT(cluster.get_efficiency(), 1.2 * initial_efficiency) << "the busiest node must have 3 busy tiles, not 6";
 }
 
+/// 64 machines of 8 workers with 36 tiles each, whose step is bound by messages. A block is three quarters of a row.
+SyntheticCluster create_latency_bound_cluster() {
+  SyntheticCluster cluster(64, 48);
+  cluster.worker_count = 8;
+  cluster.has_high_latency = true;
+  cluster.latency_seconds = 5e-3;
+  cluster.peer_seconds = 2e-4;
+  cluster.tile_bytes = 2e6;
+  cluster.get_task_seconds = [](double, double) { return 4e-5; };
+  return cluster;
+}
+
+TEST(Balancer, PartitionsALatencyBoundRunEarlyAndOnceWithoutCollectingShortTasks) {
+  SyntheticCluster cluster = create_latency_bound_cluster();
+  cluster.get_task_seconds = [](double, double y) { return y < 0.25 ? 1e-6 : 4e-5; };
+  cluster.run_windows(8);
+  const std::size_t moved_tile_count = cluster.moved_tile_count;
+  EXPECT_GT(moved_tile_count, 48 * 48 / 2);
+  cluster.run_windows(200);
+  EXPECT_EQ(cluster.moved_tile_count, moved_tile_count);
+  for (std::uint32_t node = 0; node < 64; ++node) EXPECT_LE(cluster.count_tiles(node), 60) << node;
+}
+
+TEST(LoadModel, ChargesTheRootAndTheMessagesOnlyWhileTheNodesWaitForAHighLatency) {
+  for (const auto& [round_trip_seconds, wait_share] : {std::pair(0.0F, 1.0), {2e-3F, 0.0}, {2e-3F, 1.0}}) {
+    LoadWindow window{100, 1};
+    std::vector<std::uint32_t> homes;
+    for (std::uint32_t node = 0; node < 100; ++node) {
+      window.nodes.push_back(
+          {{.node = node, .worker_count = 8, .elapsed_seconds = 1, .round_trip_seconds = round_trip_seconds},
+           {{get_tile_id(node, 100), 0, 20, 20, 1}}});
+      homes.push_back(node);
+    }
+    LoadModel model;
+    model.add_window(window);
+    const std::vector<CostModel::Node>& nodes = model.update_cost_model(homes, wait_share).nodes;
+    const bool is_latency_bound = round_trip_seconds * wait_share > 0;
+    EXPECT_DOUBLE_EQ(nodes[0].slowness / nodes[1].slowness, is_latency_bound ? 1.5 : 1);
+    EXPECT_DOUBLE_EQ(nodes[1].blocked_worker_count, is_latency_bound ? 8 : 1);
+  }
+}
+
+TEST(Balancer, LengthensTheWindowsOfALatencyBoundRunAfterItsStart) {
+  SyntheticCluster cluster = create_latency_bound_cluster();
+  cluster.run_windows(8);
+  EXPECT_EQ(cluster.get_min_window_seconds(), 0);
+  cluster.run_windows(16);
+  EXPECT_GT(cluster.get_min_window_seconds(), 0.4);
+}
+
+TEST(Balancer, DoesNotPartitionARestoredMapAtOnce) {
+  SyntheticCluster cluster(16, 16);
+  cluster.peer_seconds = 4e-4;
+  cluster.shuffle_tile_numbers();
+  cluster.mark_map_as_restored();
+  cluster.run_windows(4);
+  EXPECT_GT(cluster.get_mean_peer_count(), 8);
+  cluster.run_windows(30);
+  EXPECT_LT(cluster.get_mean_peer_count(), 4.5);
+}
+
 TEST(Balancer, BalancesLongTasksAndThenStopsMoving) {
   SyntheticCluster cluster(24, 20);
   cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 5e-4 : 5e-5; };

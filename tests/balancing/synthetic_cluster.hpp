@@ -27,16 +27,22 @@ class SyntheticCluster {
   std::uint32_t phase_count = 1;
   std::vector<double> slowness;
   double peer_seconds = 1e-6;
-  double latency_seconds = 0;  ///< All nodes wait this long in each step.
-  double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
+  double latency_seconds = 0;     ///< All nodes wait this long in each step.
+  bool has_high_latency = false;  ///< The nodes report `latency_seconds` as their round trip time.
+  std::uint32_t worker_count = 1;
+  double tile_bytes = 0;
+  double noise = 0.01;  ///< The standard deviation of each node's speed in a window.
   bool has_traffic = true;
   std::size_t moved_tile_count = 0;
 
   void shuffle_tile_numbers() { std::shuffle(tiles_.begin(), tiles_.end(), random_); }
 
+  /// Gives the tile map the version of one that a checkpoint has restored.
+  void mark_map_as_restored() { tile_map_.apply_moves({}); }
+
   void run_windows(int window_count) {
     for (int index = 0; index < window_count; ++index) {
-      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, 0);
+      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, tile_bytes * tiles_.size());
       if (moves.empty()) continue;
       tile_map_.apply_moves(moves);
       balancer_.record_migration(step_seconds_);
@@ -49,6 +55,7 @@ class SyntheticCluster {
   [[nodiscard]] std::ptrdiff_t count_tiles(std::uint32_t node) const {
     return std::ranges::count(tile_map_.get_homes(tiles_.size()), node);
   }
+  [[nodiscard]] double get_min_window_seconds() const { return balancer_.get_min_window_seconds(); }
   [[nodiscard]] double get_mean_peer_count() const { return mean_peer_count_; }
 
  private:
@@ -85,18 +92,20 @@ class SyntheticCluster {
     for (std::uint32_t index = 0; index < slowness.size(); ++index) {
       NodeLoad& node = window.nodes[index];
       node.node = index;
+      node.worker_count = worker_count;
+      node.round_trip_seconds = has_high_latency ? static_cast<float>(latency_seconds) : 0;
       node.overhead_seconds = node.message_seconds =
           static_cast<float>(step_count * peer_seconds * peers[index].size());
       std::ranges::stable_sort(node.tiles, {}, &TileLoad::tile);
       std::vector<double> seconds(phase_count, node.message_seconds / static_cast<double>(phase_count));
       const double factor = std::exp(noise * std::normal_distribution()(random_));
       for (TileLoad& load : node.tiles) {
-        seconds[load.phase] += load.seconds;
+        seconds[load.phase] += load.seconds / static_cast<float>(worker_count);
         work += load.seconds / slowness[index];
         load.seconds *= static_cast<float>(factor);
       }
       std::ranges::transform(seconds, max_seconds, max_seconds.begin(), std::ranges::max);
-      capacity += 1 / slowness[index];
+      capacity += worker_count / slowness[index];
       mean_peer_count_ += static_cast<double>(peers[index].size()) / static_cast<double>(slowness.size());
     }
     step_seconds_ = std::accumulate(max_seconds.begin(), max_seconds.end(), 0.0) / step_count + latency_seconds;
