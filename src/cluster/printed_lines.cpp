@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace reprise::cluster {
@@ -14,6 +15,27 @@ constexpr std::size_t max_hash_count = 1024;
 constexpr std::uint64_t min_shifted_line_count = 4;
 
 std::uint64_t hash_line(std::string_view line) { return XXH3_64bits(line.data(), line.size()); }
+
+bool is_digit(char character) { return '0' <= character && character <= '9'; }
+bool is_letter(char character) { return 'a' <= (character | ' ') && (character | ' ') <= 'z'; }
+
+/// Returns the length of the number at the start of `text`, which may have the form 12, 0.25 or 17:33:13,250.
+std::size_t measure_number(std::string_view text) {
+  std::size_t length = 0;
+  for (bool has_colon = false; length < text.size(); has_colon |= text[length++] == ':') {
+    const bool is_separator = text[length] == '.' || text[length] == ':' || (has_colon && text[length] == ',');
+    if (!is_digit(text[is_separator && length + 1 < text.size() ? length + 1 : length])) break;
+  }
+  return length;
+}
+
+bool starts_with_time_unit(std::string_view text) {
+  constexpr std::array<std::string_view, 7> units{"s", "sec", "seconds", "ms", "us", "\u00b5s", "ns"};
+  if (text.starts_with(' ')) text.remove_prefix(1);
+  return std::ranges::any_of(units, [&](std::string_view unit) {
+    return text.starts_with(unit) && (text.size() == unit.size() || !is_letter(text[unit.size()]));
+  });
+}
 
 }  // namespace
 
@@ -39,6 +61,7 @@ PrintedLines::PrintedLines(std::uint64_t line_count, LineHashes last_lines, std:
   raise_line_count(line_count);
   if (last_lines.get_end_index() != line_count) return;
   last_lines_ = std::move(last_lines);
+  patterns_.resize(last_lines_.hashes.size());
   if (command_hash == 0 || command_hash != last_lines_.command_hash) next_index_ = last_lines_.first_index;
 }
 
@@ -62,6 +85,7 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (std::exchange(end_index_, index + 1) != index || index >= next_index_) {
     unverified_lines_.clear();
     shifted_line_count_ = 0;
+    has_other_letters_ = false;
   }
   if (index < next_index_) {
     const bool has_hash = index >= last_lines_.first_index;
@@ -69,7 +93,7 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
     if (is_changed && !first_changed_index_) first_changed_index_ = index;
     if (is_changed || !has_hash) unverified_lines_.emplace_back(line);
     if (unverified_lines_.size() > max_hash_count) unverified_lines_.pop_front();
-    if (has_hash) track_shift(index, hash_line(line));
+    if (has_hash) track_shift(index, line);
     return;
   }
   has_new_lines_ |= !is_repeat(index, line);
@@ -77,21 +101,52 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   next_index_ = index + 1;
   if (index < line_count_) {
     last_lines_.hashes[index - last_lines_.first_index] = hash_line(line);
+    patterns_[index - last_lines_.first_index] = compute_pattern(line);
     return;
   }
   ++line_count_;
   last_lines_.hashes.push_back(hash_line(line));
+  patterns_.push_back(compute_pattern(line));
   if (last_lines_.hashes.size() <= max_hash_count) return;
   last_lines_.hashes.pop_front();
+  patterns_.pop_front();
   ++last_lines_.first_index;
 }
 
-void PrintedLines::track_shift(std::uint64_t index, std::uint64_t hash) {
-  const std::deque<std::uint64_t>& hashes = last_lines_.hashes;
-  // A text that recurs, such as a separator, does not identify a line.
-  const auto match = std::ranges::find(hashes, hash);
-  if (match != hashes.end() && std::find(std::next(match), hashes.end(), hash) == hashes.end()) {
-    const std::uint64_t printed_index = last_lines_.first_index + (match - hashes.begin());
+PrintedLines::LinePattern PrintedLines::compute_pattern(std::string_view line) {
+  constexpr std::uint64_t multiplier = 0x100000001b3;
+  LinePattern pattern{1, 1};
+  while (!line.empty()) {
+    const std::string_view token = line.substr(0, is_digit(line[0]) ? measure_number(line) : 1);
+    line.remove_prefix(token.size());
+    if (is_letter(token[0])) {
+      pattern = {pattern.letter_hash * multiplier + token[0], pattern.untimed_hash * multiplier + token[0]};
+    } else if (std::ranges::all_of(token, is_digit) && !starts_with_time_unit(line)) {
+      pattern.untimed_hash = pattern.untimed_hash * multiplier + hash_line(token);
+    }
+  }
+  return pattern;
+}
+
+std::optional<std::size_t> PrintedLines::find_printed_line(std::string_view line) const {
+  const auto find_only_match = [](const auto& entries, std::uint64_t hash, auto get_hash) {
+    // A text that recurs, such as a separator, does not identify a line.
+    return std::ranges::count(entries, hash, get_hash) == 1
+               ? std::optional<std::size_t>(std::ranges::find(entries, hash, get_hash) - entries.begin())
+               : std::nullopt;
+  };
+  const auto offset = find_only_match(last_lines_.hashes, hash_line(line), std::identity());
+  // An integer may be a timing too, so this comparison needs evidence that the restart prints other messages.
+  return offset || !has_other_letters_
+             ? offset
+             : find_only_match(patterns_, compute_pattern(line).untimed_hash, &LinePattern::untimed_hash);
+}
+
+void PrintedLines::track_shift(std::uint64_t index, std::string_view line) {
+  const std::uint64_t letter_hash = patterns_[index - last_lines_.first_index].letter_hash;
+  has_other_letters_ |= letter_hash != 0 && letter_hash != compute_pattern(line).letter_hash;
+  if (const std::optional<std::size_t> offset = find_printed_line(line)) {
+    const std::uint64_t printed_index = last_lines_.first_index + *offset;
     const bool is_in_order = shifted_line_count_ == 0 || printed_index > matched_index_;
     shifted_line_count_ = printed_index <= index ? 0 : is_in_order ? shifted_line_count_ + 1 : 1;
     matched_index_ = printed_index;
@@ -119,6 +174,7 @@ void PrintedLines::raise_line_count(std::uint64_t line_count) {
   if (line_count <= line_count_) return;
   next_index_ = line_count_ = line_count;
   last_lines_ = {line_count, {}};
+  patterns_.clear();
 }
 
 }  // namespace reprise::cluster

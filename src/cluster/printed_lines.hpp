@@ -56,12 +56,22 @@ class PrintedLines {
   [[nodiscard]] LineHashes get_last_lines(bool has_failed) const;
 
  private:
+  /// Hashes of the parts of a line that do not depend on the clock.
+  struct LinePattern {
+    std::uint64_t letter_hash = 0;
+    std::uint64_t untimed_hash = 0;  ///< Of the letters, and of the integers that are no duration or time of day.
+  };
+
+  static LinePattern compute_pattern(std::string_view line);
+  /// Returns the offset in `last_lines_` of the only line that the repeat `line` matches.
+  [[nodiscard]] std::optional<std::size_t> find_printed_line(std::string_view line) const;
   /// Ends the repeats after the line `index` if the texts show that the next one follows the last printed line.
-  void track_shift(std::uint64_t index, std::uint64_t hash);
+  void track_shift(std::uint64_t index, std::string_view line);
 
   std::uint64_t line_count_ = 0;
   std::uint64_t next_index_ = 0;              ///< Lower indices are repeats whatever their text.
   LineHashes last_lines_;                     ///< They end at `line_count_`.
+  std::deque<LinePattern> patterns_;          ///< Of `last_lines_`. They are 0 for those of an earlier command.
   std::deque<std::string> unverified_lines_;  ///< The last repeats whose text may be new, since a line was printed.
   std::uint64_t end_index_ = 0;               ///< Follows that of the last add_line().
   std::uint64_t command_hash_ = 0;
@@ -69,6 +79,7 @@ class PrintedLines {
   std::uint64_t shifted_line_count_ = 0;  ///< Of the last identified repeats that were printed at higher indices.
   std::uint64_t matched_index_ = 0;       ///< At which the last of those was printed.
   std::uint64_t shift_ = 0;               ///< Between that index and its present one.
+  bool has_other_letters_ = false;        ///< A repeat has had other letters than the printed line of its index.
   bool is_notice_taken_ = false;
   bool has_new_lines_ = false;
 };

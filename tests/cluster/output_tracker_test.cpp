@@ -1,5 +1,6 @@
 #include "cluster/output_tracker.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "cluster/printed_lines.hpp"
@@ -124,6 +125,33 @@ TEST(PrintedLines, WithTimingsThatEqualLaterOnesStayRepeats) {
   select_new_lines(printed, {"1", "3 s", "2", "4 s", "3", "5 s", "4", "6 s", "5", "7 s", "6", "8 s"});
   EXPECT_EQ(select_new_lines(printed, {"1", "4 s", "2", "5 s", "3", "6 s", "4", "7 s", "5", "8 s", "6", "9 s", "7"}),
             std::vector<std::string>{"7"});
+}
+
+/// Returns the lines of `step_count` steps. `format` gets the step and a timing, which starts at `first_timing`.
+std::vector<std::string> format_steps(const char* format, int step_count, int first_timing) {
+  std::vector<std::string> lines;
+  lines.reserve(step_count);
+  for (int step = 0; step < step_count; ++step)
+    lines.push_back(fmt::format(fmt::runtime(format), step, first_timing + step));
+  return lines;
+}
+
+TEST(PrintedLines, WithTimingsAreNotLostIfARestartOmitsEarlierMessages) {
+  for (const char* format : {"step {} took 0.{}", "step {}: {} ms", "17:33:13,{1} step {0}", "{},1.{}"}) {
+    PrintedLines printed;
+    std::vector<std::string> lines = format_steps(format, 8, 100);
+    lines.insert(lines.begin() + 1, 2, "slow");
+    select_new_lines(printed, lines);
+    lines = format_steps(format, 11, 200);
+    EXPECT_EQ(select_new_lines(printed, lines), std::vector(lines.begin() + 8, lines.end())) << format;
+  }
+}
+
+TEST(PrintedLines, WhoseOnlyIntegerIsATimingStayRepeats) {
+  PrintedLines printed;
+  select_new_lines(printed, format_steps("time {}.5, elapsed {}", 8, 0));
+  const std::vector<std::string> lines = format_steps("time {}.5, elapsed {}", 9, 2);
+  EXPECT_EQ(select_new_lines(printed, lines), std::vector{lines.back()});
 }
 
 TEST(PrintedLines, ReportTheFirstRepeatWithAnotherText) {
