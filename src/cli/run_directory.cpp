@@ -11,6 +11,7 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/stored_state.hpp"
+#include "cli/mount_check.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/child_process.hpp"
@@ -255,6 +256,7 @@ void separate_hard_links(const Path& directory) {
 }
 
 std::vector<DirectoryLock> prepare_run_directory(RunOptions& options, bool is_complete) {
+  check_network_mount(options.checkpoint_directory);
   if (options.is_resume && options.checkpoint_directory.empty()) {
     if (options.run_directory.empty()) throw UsageError("--resume requires --run-directory");
     if (is_complete && list_run_files(options.run_directory).empty())
@@ -300,6 +302,7 @@ std::vector<DirectoryLock> prepare_run_directory(RunOptions& options, bool is_co
 }
 
 std::vector<DirectoryLock> prepare_node_directory(const RunOptions& options, NodeId id) {
+  check_network_mount(options.checkpoint_directory);
   const Path directory = get_node_directory(options.run_directory, id);
   if (options.is_overwrite && exists(directory) && !is_node_directory(directory)) throw_foreign_file_error(directory);
   if (!options.is_overwrite && !options.checkpoint_directory.empty()) check_shared_directory_mounted(options, id);
