@@ -9,5 +9,9 @@ Cases: descriptors-child-seeks-old-end, channels-shared-memory-shows-later-file.
 
 **Cost.** That restart also hits such a process when it works for `main`. Semaphores and the runtime's own memory do not count, so the pools of `multiprocessing` are not concerned.
 
-**What remains** (channels-polled-file-shows-later-file). A request through a polled file, which is usually a direct path and so unseen. Restarting whenever any child reads a changed file would make
-every `system("cp ...")` beside unfinished tasks synchronous.
+**Polled files** (channels-polled-file-shows-later-file). Restarting whenever any child reads a changed file would make every `system("cp ...")` beside unfinished tasks synchronous.
+An earlier reading took direct paths for unseen, but their calls do reach the server. `FileChannels` keeps the paths that tasks change and those that other processes examine. The run restarts
+if a live process has examined a path of an unfinished task, and a process then uses a file that has changed since that launch. The paths are matched only then, since a poll may reach the server before
+the task's call and still find the file. channels-command-on-task-file-stays-asynchronous guards ordinary commands.
+
+**What remains.** A server that waits with `inotify` and never opens the request, or whose mailbox is in a system directory.

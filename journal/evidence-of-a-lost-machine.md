@@ -48,5 +48,15 @@ deterministic function of its inputs. Accepted.
 
 ## A wait that times out
 
-Case: inputs-recovery-finds-file-after-timeout, open. A program that has given up on a file and one that is still waiting have made the same calls until the next launch, and the second must find the file in a recovery.
+Cases: inputs-recovery-finds-file-after-timeout, inputs-recovery-ends-wait-for-file. A program that has given up on a file and one that is still waiting have made the same calls until the next launch, and the second must find the file in a recovery.
 A printed line is no evidence, since a waiting program may print too.
+
+The two need not be told apart. The log now counts the look-ups of a wait, and the repeat misses the file as often. The first program then gives up again, and the second finds the file at its next attempt.
+That costs a `pwrite` for each attempt, and the time of the wait if the file appears during the recovery. So a wait of over a minute is not repeated.
+
+| Rejected option | Reason |
+| --- | --- |
+| Stop if the program has outlived its last look-up by several intervals | A paused node looks the same, and its recovery works today |
+| Also hide the file for the duration of the wait, with a margin | A program with attempts left would give up on a file that exists |
+
+**What remains.** A longer wait, and a wait by the clock whose repeat makes more attempts than the first run.

@@ -25,7 +25,7 @@ it to the files that its own machine has written, unless their times have change
 
 **The precondition.** No runtime can tell which fields of a `stat` result a program uses, so the rest has no stop:
 
-- A write through an open descriptor, and `utime` with the present time, have the resolution of the file system's clock. A sequential run on a
+- A store to a mapping, and `utime` with the present time, have the resolution of the file system's clock. A sequential run on a
   faster machine has such ties too, but a fast-forward omits the tasks between them.
 - The view does not know whether a predicated launch has replaced an earlier file of the run, nor the outputs that a loop mark skips without their
   declarations. From then on, the process sees the real times. Those of delivered outputs are in order among themselves.
@@ -34,5 +34,7 @@ it to the files that its own machine has written, unless their times have change
 **Second reading.** The reader tried a stop at the first `stat` of a file of the run after the view has lost the order. `os.path.exists`, `std::filesystem::exists`
 and Fortran's `INQUIRE` make that call too, so it would end the recovery of most programs that have predicated outputs. Accepted as a precondition.
 
-**Writes to open files** (times-open-files-tie-in-recovery, open). In six recoveries, 0 to 20 of 20 comparisons had the sequential result. Two fixes were examined by reading, and not built.
+**Writes to open files** (times-open-files-tie-in-recovery). In six recoveries, 0 to 20 of 20 comparisons had the sequential result. Two fixes were examined by reading, and not built.
 Reporting each write of a fast-forward costs a request for each file and step, several times the repeat of a small step. Setting a fine time after each write makes the copy look as if the program had set its time, which the installation then keeps.
+The third was built: a process with visible times stores the clock and the inode of each write in a table in shared memory, and the view uses that as the file's visible time.
+It costs one `fstat` for each write of such a process, and no request. The table has 4,096 entries, and a file that loses its entry falls back to the time of its `open` or the real one.

@@ -295,6 +295,13 @@ struct ReceivedReply : ReplyHeader {
 
 inline constexpr std::size_t change_index_count = 4096;
 
+/// The start of the last write to a file, in nanoseconds.
+struct WriteTime {
+  std::atomic<std::uint64_t> inode;
+  std::atomic<std::int64_t> coarse_time;  ///< By the clock of the file system.
+  std::atomic<std::int64_t> time;
+};
+
 /// Shared memory, from which a process learns whether a request is necessary.
 struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
@@ -320,6 +327,8 @@ struct Counters {
   std::atomic<bool> has_point_paths;           ///< See Operation::get_point_path.
   std::atomic<bool> has_visible_times;         ///< An open file may have a VisibleTime.
   std::atomic<bool> has_polled_paths;          ///< Operation::report_release is needed.
+  std::atomic<bool> needs_write_times;         ///< Code outside tasks must update `write_times`.
+  std::array<WriteTime, change_index_count> write_times;  ///< Indexed by the remainder of the inode.
 };
 
 struct RuntimeHooks {

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <ctime>
+
 #include "files/preload/descriptor_kinds.hpp"
 
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
@@ -41,11 +43,28 @@ std::uint64_t find_write_position() {
 
 bool may_send_to_child() { return is_in_task() || (has_started_child() && describe_caller().scope != Scope::runtime); }
 
+std::int64_t read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * nanoseconds_per_second + time.tv_nsec;
+}
+
+/// A fast-forward omits the tasks between two writes, which then fall into one tick of the file system's clock.
+void record_write_time(std::uint64_t inode) {
+  WriteTime& entry = const_cast<Counters&>(get_counters()).write_times[inode % change_index_count];
+  entry.inode = inode;
+  entry.coarse_time = read_clock(CLOCK_REALTIME_COARSE);
+  entry.time = read_clock(CLOCK_REALTIME);
+}
+
 void prepare_change(int descriptor, bool is_write) {
   const std::uint64_t position = find_write_position();
   const bool may_reach_child = descriptor > STDERR_FILENO && may_send_to_child();
+  const bool needs_time = is_write && get_counters().needs_write_times && get_counters().write_access_count != 0 &&
+                          describe_caller().scope == Scope::program;
   struct stat status {};
-  if ((position == 0 && !may_reach_child) || syscall(SYS_fstat, descriptor, &status) != 0) return;
+  if ((position == 0 && !may_reach_child && !needs_time) || syscall(SYS_fstat, descriptor, &status) != 0) return;
+  if (needs_time && S_ISREG(status.st_mode)) record_write_time(status.st_ino);
   if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) prepare_message(descriptor);
   if (position == 0 || !S_ISREG(status.st_mode)) return;
   const FileId id{status.st_dev, status.st_ino};

@@ -18,8 +18,10 @@ bool is_copy_of_real_file(const FileState& file) try {
 }  // namespace
 
 void pin_visible_time(FileView& view, const std::string& path, std::int64_t real_time) {
-  if (const OverlayEntry* change = view.get_overlay().find_entry(path))
-    view.get_overlay().set_visible_time(path, {change->visible_time.translate_time(real_time), real_time, real_time});
+  const OverlayEntry* change = view.get_overlay().find_entry(path);
+  if (change == nullptr) return;
+  const VisibleTime time = view.add_last_write(change->visible_time, read_attributes(change->location).inode);
+  view.get_overlay().set_visible_time(path, {time.translate_time(real_time), real_time, real_time});
 }
 
 const FileAttributes* AttributeChanges::find_first_attributes(const FileState& file) const {

@@ -428,6 +428,22 @@ void FileServer::record_task_message(const Request& request) {
     throw LaunchConflictError("a task may be using a process of the program, which sees the program's later changes");
 }
 
+void FileServer::record_channel_use(const Request& request, const std::string& path) {
+  const Operation operation = request.operation;
+  if (role_.are_launches_synchronous || operation > Operation::symlink) return;
+  const bool is_change = operation >= Operation::make_directory ||
+                         (operation == Operation::open && (request.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY);
+  if (request.caller.scope == Scope::task) {
+    if (!is_change || request.caller.is_internal) return;
+    const bool has_destination = operation == Operation::rename || operation == Operation::link;
+    channels_.add_task_change(has_destination ? get_absolute_path(request, 1) : path, request.caller.position);
+  } else if (request.pid != view_.get_issuing_pid() && !is_change && path.find(bytecode_cache_name) == path.npos) {
+    // Every shell looks up its working directory, and Python's import system lists it.
+    const bool is_listing = operation == Operation::list_directory && (request.flags & O_NOCTTY) == 0;
+    if (is_listing || !read_attributes(path + '/').is_directory()) channels_.add_lookup(path, request.pid);
+  }
+}
+
 void FileServer::prepare_context_change(ContextPart part, const Access& access) {
   if (access.caller.scope != Scope::task) {
     (part == ContextPart::umask ? umask_change_position_ : directory_change_position_) = access.caller.position;
@@ -737,8 +753,10 @@ std::uint64_t FileServer::find_ambiguous_position(const Request& request, const 
              caller.scope == Scope::program && counters_->position_with_tasks != 0 && issuing_pid != 0 &&
              request.pid != issuing_pid && request.operation <= Operation::list_directory) {
     // No call shows that a task has passed work through shared memory.
-    is_conflict = find_change_position(request, path, internal_access, max_position) != 0 &&
-                  share_memory(request.pid, issuing_pid);
+    const std::uint64_t change_position = find_change_position(request, path, internal_access, max_position);
+    is_conflict =
+        change_position != 0 && (channels_.has_request(issuing_thread_.oldest_task_position, change_position) ||
+                                 share_memory(request.pid, issuing_pid));
   }
   if (!is_conflict) return position;
   if (is_child) {
@@ -866,6 +884,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   const std::string path = get_absolute_path(request, 0);
   if (const std::uint64_t position = find_ambiguous_position(request, path, access))
     return {.outcome = Outcome::ambiguous, .value = position};
+  record_channel_use(request, path);
   switch (request.operation) {
     case Operation::open:
       checkpoint_outputs_.check_open(path, flags, access);

@@ -9,6 +9,7 @@
 #include "files/server/base_directory.hpp"
 #include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
+#include "files/server/file_channels.hpp"
 #include "files/server/repeated_epochs.hpp"
 #include "files/server/task_outputs.hpp"
 
@@ -83,6 +84,8 @@ class FileServer {
   void apply_next_role();
   /// See Operation::report_task_message.
   void record_task_message(const Request& request);
+  /// See FileChannels. `path` is the request's first one.
+  void record_channel_use(const Request& request, const std::string& path);
   /// Throws LaunchConflictError if `request` is a task's, and find_context_change() follows its launch.
   void check_task_context(const Request& request) const;
   FileReply handle_request(Request request);
@@ -157,6 +160,7 @@ class FileServer {
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   RepeatedEpochs repeated_epochs_{view_};
   BaseDirectory base_directory_{view_};
+  FileChannels channels_;
   // The latest positions at which the program has changed these while tasks were unfinished.
   std::uint64_t directory_change_position_ = 0;
   std::uint64_t umask_change_position_ = 0;

@@ -28,6 +28,7 @@ std::uint64_t compute_inode_key(const FileAttributes& file) {
 
 FileView::FileView(ViewOptions options, Counters& counters)
     : options_(std::move(options)),
+      counters_(counters),
       journal_(options_.journal_parent_directory, options_.history_id, options_.working_directory,
                std::bind_front(&FileView::remove_temporary_file, this)),
       records_(journal_, role_, options_.working_directory, counters.record_count,
@@ -37,12 +38,14 @@ FileView::FileView(ViewOptions options, Counters& counters)
 
 void FileView::set_role(const ViewRole& role) {
   role_ = role;
+  counters_.needs_write_times = needs_visible_times();
   journal_.select_start(role.epoch, {role.start_position, role.start_epoch});
   output_resolver_.set_published_position(0);
 }
 
 void FileView::start_execution(std::uint64_t position) {
   role_.is_executing = true;
+  counters_.needs_write_times = needs_visible_times();
   // The waits of a fast-forward do not cover the outputs that this epoch restores.
   output_resolver_.set_published_position(role_.are_outputs_synchronous ? position : 0);
 }
@@ -210,6 +213,7 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
     }
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
+    file.visible_time = add_last_write(file.visible_time, file.inode);
   } else if (file.is_directory()) {
     // The real path may still, or already, be a link to another directory.
     file.is_complete = (directory.source == FileSource::program && directory.is_complete) ||
@@ -219,10 +223,19 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   return file;
 }
 
+bool FileView::needs_visible_times() const {
+  return !role_.is_executing || (!role_.has_rank_zero && role_.start_position != 0) || options_.are_outputs_local;
+}
+
 VisibleTime FileView::create_visible_time(std::int64_t time, std::int64_t min_real_time,
                                           std::int64_t max_real_time) const {
-  const bool is_repeat = !role_.is_executing || (!role_.has_rank_zero && role_.start_position != 0);
-  return is_repeat || options_.are_outputs_local ? VisibleTime{time, min_real_time, max_real_time} : VisibleTime{};
+  return needs_visible_times() ? VisibleTime{time, min_real_time, max_real_time} : VisibleTime{};
+}
+
+VisibleTime FileView::add_last_write(VisibleTime visible_time, std::uint64_t inode) const {
+  const WriteTime& write = counters_.write_times[inode % change_index_count];
+  const std::int64_t time = write.time;
+  return write.inode == inode && time > visible_time.time ? VisibleTime{time, write.coarse_time, time} : visible_time;
 }
 
 VisibleTime FileView::get_visible_time(const FileState& file) const {
@@ -331,8 +344,10 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       usages_.confirm_attributes(path, attributes);
     }
   }
-  if (!role_.is_executing && access.caller.scope == Scope::program && is_input(file) &&
-      records_.was_absent(path, access.caller.position)) {
+  if (access.caller.scope == Scope::program && attributes.exists() && is_input(file) &&
+      (role_.is_executing
+           ? !access.caller.is_untracked && records_.get_log().has_unrepeated_miss(path, access.caller.position)
+           : records_.was_absent(path, access.caller.position))) {
     attributes = {};
   }
   // No output is a symbolic link. The program has put this one at its path later.

@@ -89,6 +89,8 @@ class FileView {
   /// purpose.
   [[nodiscard]] VisibleTime create_visible_time(std::int64_t time, std::int64_t min_real_time,
                                                 std::int64_t max_real_time = INT64_MAX) const;
+  /// Returns the VisibleTime of the program's file with `inode`, which was `visible_time` before its last write.
+  [[nodiscard]] VisibleTime add_last_write(VisibleTime visible_time, std::uint64_t inode) const;
   /// The translation that applies to the modification time of `file`.
   [[nodiscard]] VisibleTime get_visible_time(const FileState& file) const;
   /// This process no longer knows which of its launches has written each output, and so shows the real times.
@@ -111,6 +113,8 @@ class FileView {
   void move_private_bytecode_caches(const std::string& old_path, const std::string& new_path) const;
 
  private:
+  /// See create_visible_time().
+  [[nodiscard]] bool needs_visible_times() const;
   [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
   void remove_temporary_file(const std::string& path);
   void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;
@@ -123,6 +127,7 @@ class FileView {
   bool resolve_real_file(FileState& file, const Access& access);
 
   const ViewOptions options_;
+  Counters& counters_;
   ViewRole role_;
   VersionJournal journal_;
   InputRecords records_;

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 /// Tasks list a directory in nearly the order of their positions.
 constexpr std::size_t max_listing_position_count = 4096;
+/// A recovery takes this much longer at most, if the program was still waiting for a file that has appeared.
+constexpr std::chrono::minutes max_repeated_wait(1);
 constexpr off_t reserve_bytes = off_t{128} << 10;
 
 void InputLog::start_epoch() {
@@ -101,38 +103,56 @@ std::optional<Fingerprint> InputLog::find_closed_read(const std::string& path) {
 }
 
 void InputLog::write_lookup(const std::string& path, bool exists) {
-  auto& [positions, repeat_count, offset] = lookups_[path][exists];
+  auto& [positions, repeat_count, offset, start_time] = lookups_[path][exists];
   // A repeat of look-ups that always had this result adds nothing, unless it ends a wait.
   const std::array<Interval, 2>& logged = get_own_history(path).lookups;
   const Lookup& opposite = lookups_[path][!exists];
   const bool has_one_result = logged[!exists].first == max_position && opposite.repeat_count == 0;
   if (!offset && has_one_result && logged[exists].contains(positions.first) &&
       logged[exists].contains(positions.last) &&
-      (positions.last != logged[exists].last || !positions.is_wait || logged[exists].is_wait))
+      (positions.last != logged[exists].last || !positions.is_wait ||
+       (logged[exists].is_wait && positions.miss_count <= logged[exists].miss_count)))
     return;
-  offset =
-      write_entry(EntryType::lookup, {exists, positions.first, positions.last, positions.is_wait}, path, "", offset);
+  const std::uint64_t wait_code = positions.is_wait ? positions.miss_count + 1 : 0;
+  offset = write_entry(EntryType::lookup, {exists, positions.first, positions.last, wait_code}, path, "", offset);
   if (opposite.repeat_count != 0 && !opposite.offset) write_lookup(path, !exists);
 }
 
 std::uint64_t InputLog::add_lookup(const std::string& path, bool exists, const Caller& caller) {
   start_epoch();
-  auto& [positions, repeat_count, offset] = lookups_[path][exists];
+  auto& [positions, repeat_count, offset, start_time] = lookups_[path][exists];
+  const auto now = std::chrono::steady_clock::now();
   const bool is_task = caller.scope == Scope::task;
   if (!positions.contains(caller.position)) {
     positions = {std::min(positions.first, caller.position), std::max(positions.last, caller.position), is_task};
     repeat_count = 1;
+    start_time = now;
     if (is_task) polled_paths_.emplace(path, exists);
   } else if (caller.position == positions.last && ++repeat_count == min_poll_count) {
     positions.is_wait = true;
     // A task may wait while the program makes further launches.
     if (is_task) polled_paths_.erase({path, exists});
     if (!is_task) polled_paths_.emplace(path, exists);
-  } else {
+  } else if (caller.position != positions.last || positions.miss_count == 0) {
     return caller.position == positions.last ? repeat_count : 0;
   }
+  const bool is_short_wait = positions.is_wait && now - start_time < max_repeated_wait;
+  positions.miss_count = is_short_wait && !is_task && !exists ? repeat_count : 0;
   write_lookup(path, exists);
   return repeat_count;
+}
+
+bool InputLog::has_unrepeated_miss(const std::string& path, std::uint64_t position) {
+  const History& history = get_history(path);
+  const auto& [absent, present] = history.lookups;
+  if (absent.miss_count == 0 || absent.last != position || present.first != max_position || history.is_changed_by_run)
+    return false;
+  start_epoch();
+  const Lookup& repeat = lookups_[path][0];
+  // A repeat that depends on the clock may make fewer look-ups, and then wait for the file in another way.
+  return repeat.positions.last != position || repeat.repeat_count == 0 ||
+         (repeat.repeat_count < absent.miss_count &&
+          std::chrono::steady_clock::now() - repeat.start_time < 2 * max_repeated_wait);
 }
 
 void InputLog::record_release(std::uint64_t end_position) {
@@ -192,9 +212,11 @@ void InputLog::load_entries(const std::string& log_path, Histories& histories) {
         const bool exists = numbers[0] != 0;
         history.has_both_results_in_one_log |= first_results.try_emplace(path, exists).first->second != exists;
         Interval& positions = history.lookups[exists];
-        if (numbers[2] > positions.last) positions.is_wait = false;
-        if (numbers[2] >= positions.last) positions.is_wait |= numbers[3] != 0;
-        positions = {std::min(positions.first, numbers[1]), std::max(positions.last, numbers[2]), positions.is_wait};
+        if (numbers[2] > positions.last) positions = {positions.first, numbers[2]};
+        positions.first = std::min(positions.first, numbers[1]);
+        if (numbers[2] != positions.last || numbers[3] == 0) break;
+        positions.is_wait = true;
+        positions.miss_count = std::max(positions.miss_count, numbers[3] - 1);
         break;
       }
       case EntryType::link:

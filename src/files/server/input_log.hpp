@@ -48,6 +48,8 @@ class InputLog {
     std::uint64_t first = max_position;
     std::uint64_t last = 0;
     bool is_wait = false;  ///< The code at `last` may have been waiting for another result.
+    /// How often code outside tasks has missed the file at `last`. It is 0 for a wait that is too long to repeat.
+    std::uint64_t miss_count = 0;
 
     [[nodiscard]] bool contains(std::uint64_t position) const { return first <= position && position <= last; }
   };
@@ -80,6 +82,9 @@ class InputLog {
   std::optional<Fingerprint> find_closed_read(const std::string& path);
   /// Returns how often this epoch has had that result at the caller's position, or 0 if it has had it at a later one.
   std::uint64_t add_lookup(const std::string& path, bool exists, const Caller& caller);
+  /// Whether code outside tasks at `position` has missed `path` more often in an earlier epoch than in this one, and
+  /// never found it. That code may have stopped waiting, so its repeat must miss the file as often.
+  bool has_unrepeated_miss(const std::string& path, std::uint64_t position);
   /// Whether record_release() may end a wait: one look-up of a task, or several of the program.
   [[nodiscard]] bool has_polled_paths() const { return !polled_paths_.empty(); }
   /// The program has made the launches before `end_position`, so it has not waited for the files before them.
@@ -126,6 +131,7 @@ class InputLog {
     Interval positions;
     std::uint64_t repeat_count = 0;  ///< At `positions.last`.
     std::optional<off_t> offset;
+    std::chrono::steady_clock::time_point start_time;  ///< Of the first look-up at `positions.last`.
   };
 
   struct Listings {

@@ -489,8 +489,11 @@ void ViewEditor::restore_copy_times() {
   constexpr std::int64_t time_step_nanoseconds = 1000;  // A time in seconds as a double resolves this much.
   std::multimap<std::int64_t, std::string, std::greater<>> paths_by_time;
   for (const auto& [path, change] : overlay_.get_entries()) {
-    if (change.kind == FileKind::regular && !change.location.empty() && change.location != path)
-      paths_by_time.emplace(read_attributes(change.location).modification_time, path);
+    if (change.kind != FileKind::regular || change.location.empty() || change.location == path) continue;
+    const FileAttributes copy = read_attributes(change.location);
+    paths_by_time.emplace(copy.modification_time, path);
+    // The installed file may have another inode.
+    overlay_.set_visible_time(path, view_.add_last_write(change.visible_time, copy.inode));
   }
   // The limits that the later files impose. Only a status change time is sure to follow the last write.
   struct Limits {

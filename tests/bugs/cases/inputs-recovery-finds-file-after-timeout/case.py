@@ -23,8 +23,7 @@ def check_lines(scenario: Scenario) -> Verdict:
         scenario.signal_program(run.run_directory, 0)
     gate.touch()
     status, lines = run.wait_for_exit(), run.read_lines()
-    is_right = (status, lines) == (0, ["found False", "level 0.0"]) or (status == 1 and not scenario.is_control)
-    return is_right, "the level 0.0, or a stop", f"status {status}, {lines}"
+    return (status, lines) == (0, ["found False", "level 0.0"]), "the level 0.0", f"status {status}, {lines}"
 
 
 run_scenario(check_lines)
