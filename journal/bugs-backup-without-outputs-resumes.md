@@ -9,3 +9,7 @@ Case: admin-live-backup-without-outputs-resumes. Known as a precondition, and sh
 **Cost.** A case that is built again at the same path with `cp -a` needs `touch` on its output directory, or `--accept-changed-program`.
 
 **What remains.** A backup without outputs that is restored at another path (restores-moved-backup-without-outputs-resumes) equals that new case, which restores-removed-outputs-are-no-backup demands to resume.
+
+The modification time of the empty directory could serve as a fingerprint, since `cp -a` keeps it. But the open case makes exactly the calls of a user who keeps a template of a case, clones it with `cp -a`,
+and continues a run there from a copy of its run directory. The two trees are equal in every byte and time, so any stop also refuses that user. The resume itself removes nothing, and the copies of
+published outputs are released, so it cannot restore them either.

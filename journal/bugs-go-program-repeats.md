@@ -6,5 +6,16 @@ Cases: scripts-go-program-repeats, and admin-direct-system-calls-repeat, which s
 
 **Fix.** A program with the note of Go's linker stops it too. No Go compiler was at hand, so the case has a C program with that note.
 
-**What remains.** Inline system calls in other programs. [Seccomp, `ptrace` and a search for the instruction](file-stops.md#children) were rejected before. Syscall user dispatch of Linux 5.11 needs no privilege,
-but allows only one range of addresses, which cannot cover the C library, the loader and this library. It was not built.
+**What remains.** Inline system calls in other programs. [Seccomp, `ptrace` and a search for the instruction](file-stops.md#children) were rejected before.
+
+**A failed attempt.** Syscall user dispatch of Linux 5.11 needs no privilege. It exempts one range of addresses, which can be everything above the heap, so that only the executable's own
+`syscall` instructions raise SIGSYS. A prototype was preloaded into a test program. Its handler stopped at an `open` for writing, and carried out other calls.
+
+| The program | Result |
+| --- | --- |
+| Opens the file on its main thread, as in the case | Detected |
+| Opens it on another thread, or through the C library's `syscall` | Not detected. Threads do not inherit the dispatch, and libraries are in the exempt range |
+| Makes a harmless direct call while it blocks all signals, or after it has reset SIGSYS | Killed by SIGSYS |
+| Makes a harmless direct call otherwise | 3.1 µs instead of 0.2 |
+
+It would pass the case, miss the programs with threads, and kill some that work today. Avoiding that needs wrappers for every call that sets a mask or a handler, in each process of a run.
