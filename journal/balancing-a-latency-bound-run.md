@@ -53,6 +53,18 @@ Emptying node 0 was not tried: it chooses the scheduler for all nodes from its o
 
 On one-core machines, `reprise-step-model` gives 126.6 against 126.1 steps/s for 64 of them, and 110.6 against 107.9 for 200. It has 8 seeds, and does not reproduce the 138 migrations of a real run on 200.
 
+With the speeds of machines with much steal time (`busy-host-speeds.txt` of 54ac163e), and 8 to 32 seeds:
+
+| Steps/s; tiles moved | Before | Now | Without longer windows | Without the least weight |
+| --- | --- | --- | --- | --- |
+| 100 nodes of 8 workers | 68.7; 3,434 | 75.6; 3,370 | 75.5; 3,693 | |
+| 64 of one | 112.8; 482 | 110.3; 382 | 111.8; 480 | 110.8; 385 |
+| 200 of one | 94.5; 1,452 | 91.0; 1,147 | 92.7; 1,437 | 92.6; 1,186 |
+
+**Noisy one-core machines lose 2 to 4% in the model,** for a fifth fewer moves. Static blocks give the 100 nodes 31.7, so following the speeds pays. They still migrate 19 times in 105 s, and end with up to 94 tiles on a node, against 184 before.
+
+The local figures of docs/performance.md were not measured again, since the machine was overloaded. A low latency gets only the correct samples, the rule below, and the sum of the busy times of merged windows.
+
 ## A restored map
 
 A recovery starts a new balancer. If its map is not the initial one, Scotch now waits for 16 windows. Diffusion still runs, since a replacement may have another speed.
