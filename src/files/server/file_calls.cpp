@@ -913,6 +913,11 @@ std::uint64_t FileCalls::find_entry_inode(const FileState& directory, const std:
     if (is_direct(file) || view_.is_direct(path)) return read_inode(file.path);
     if (file.is_directory()) return read_file_id(get_descriptor_path(open_directory(file, O_PATH, access))).second;
     if (file.kind >= FileKind::special) return read_inode(reply_with_fifo(file).text);
+    // resolve_entry() has just read the attributes of the real file.
+    if (file.source == FileSource::original && !file.is_kept && file.location == path &&
+        attributes_.find_placeholder(file) == nullptr) {
+      return file.inode;
+    }
     return read_attributes(open_unread_file(file, O_PATH, access)).inode;
   } catch (const RetryRequest&) {
     if (source != FileSource::output || !view_.get_output_resolver().is_published_for_reader(path, access)) throw;
