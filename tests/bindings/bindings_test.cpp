@@ -163,8 +163,8 @@ TEST(FortranLoopState, ResumeEntersTheLoopAtTheCheckpoint) {
 TEST(FortranRecovery, StandardOutputAppearsOnce) {
   const TemporaryDirectory directory;
   setenv("REPRISE_DIRECT_PATHS", directory.get_path().c_str(), 1);
-  const RunResult result =
-      run_reprise({"--nodes", "3", "--workers", "1"}, {fortran_program, "crash", directory / "crashed"});
+  const RunResult result = run_reprise({"--nodes", "3", "--workers", "1", "--checkpoint-interval", "0"},
+                                       {fortran_program, "crash", directory / "crashed"});
   EXPECT_EQ(result.standard_output, "depth 7\ndepth 8\ndepth 9\ndepth 10\ndepth 11\ndepth 12\n") << result;
   EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), 3);
 }

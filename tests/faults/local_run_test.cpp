@@ -59,8 +59,9 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(LocalRun, RestartsFromTheBeginningBeforeTheFirstCheckpoint) {
   const TemporaryDirectory directory;
-  BackgroundRun run({"--nodes", "3", "--workers", "1", "--run-directory", directory.get_path()},
-                    {step_program, "1000"});
+  BackgroundRun run(
+      {"--nodes", "3", "--workers", "1", "--checkpoint-interval", "0", "--run-directory", directory.get_path()},
+      {step_program, "1000"});
   const Json status = wait_for_status(directory.get_path(), is_running);
   wait_until([&] { return run.get_command().read_standard_output().size() > 1000; });
   signal_tree(read_process_state(status["nodes"][0]["pid"]).parent, SIGKILL);
