@@ -5,7 +5,7 @@ exist.
 """
 
 
-from harness.processes import wait_until
+from harness.processes import run_checked, wait_until
 from harness.scenario import Scenario, run_scenario
 from harness.trees import read_text
 from harness.verdict import Verdict
@@ -14,6 +14,8 @@ from harness.verdict import Verdict
 def check_product(scenario: Scenario) -> Verdict:
     model = scenario.build_program("model.cpp")
     work = scenario.create_directory("work")
+    # Without a journal, ext4 scans the recently deleted inodes for each new file.
+    run_checked("mount", "-t", "tmpfs", "tmpfs", work)
     scenario.start_process(
         [
             scenario.reprise,
