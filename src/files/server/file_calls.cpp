@@ -574,7 +574,7 @@ bool FileCalls::take_staged_mode(const std::string& staging_path) {
 void FileCalls::record_descriptor_mode(const std::string& descriptor_path, mode_t mode, const Access& access) {
   if (is_task(access)) return add_staged_mode(fs::read_symlink(descriptor_path));
   const std::string location = fs::read_symlink(descriptor_path);
-  editor_.record_rights_change(location);
+  editor_.record_descriptor_mode(location);
   if (std::error_code ignored; fs::is_directory(descriptor_path, ignored))
     editor_.add_directory_change(editor_.get_private_files().translate_proxy(location), access);
   if (const FileState* file = find_read_file(descriptor_path); file != nullptr && file->source == FileSource::output)

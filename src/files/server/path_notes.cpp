@@ -55,9 +55,14 @@ bool PathNotes::may_hold_later_store(const std::string& path) {
   return epoch > 1 && view_.get_skipped_position() == 0 && read_note(store_note_kind, path).value_or(epoch) < epoch;
 }
 
-void PathNotes::record_rights_change(const std::string& path) { write_note(rights_note_kind, path, 1); }
+void PathNotes::record_rights_change(const std::string& path) {
+  if (view_.get_role().is_writer()) return write_note(rights_note_kind, path, 1);
+  private_rights_changes_.insert(path);
+}
 
-bool PathNotes::has_rights_change(const std::string& path) { return read_note(rights_note_kind, path).has_value(); }
+bool PathNotes::has_rights_change(const std::string& path) {
+  return private_rights_changes_.contains(path) || read_note(rights_note_kind, path).has_value();
+}
 
 void PathNotes::record_task_inputs(const std::string& directory) {
   write_note(task_read_note_kind, directory + "/.", 1);

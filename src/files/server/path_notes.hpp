@@ -27,8 +27,9 @@ class PathNotes {
   /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
   bool may_hold_later_store(const std::string& path);
 
-  /// For the writer. The real entry at `path` may no longer have the access rights that it had at a checkpoint.
-  /// Without this note, any difference is the user's, and an installation keeps it.
+  /// The real entry at `path` may no longer have the access rights that it had at a checkpoint. Without this note, any
+  /// difference is the user's, and an installation keeps it. A process other than the writer keeps the note to itself:
+  /// if the writer was on another machine, this machine's entry has the rights from before the change.
   void record_rights_change(const std::string& path);
   bool has_rights_change(const std::string& path);
 
@@ -44,6 +45,7 @@ class PathNotes {
 
   FileView& view_;
   std::set<std::string> absent_directories_;
+  std::set<std::string> private_rights_changes_;
 };
 
 }  // namespace reprise::files

@@ -149,6 +149,7 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
   pattern_watches_.add_change(path, is_declaration);
   output_history_.record_change(path, entry, change, end_position_ - 1);
   if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
+  changed_mode_locations_.erase(entry.location);
   const std::int64_t time =
       is_declaration && change.visible_time.time != 0 ? change.visible_time.time : get_file_time();
   const VisibleTime directory_time = view_.create_visible_time(time, records_.get_start_time());
@@ -163,7 +164,12 @@ void ViewEditor::set_change(const std::string& path, OverlayEntry change) {
 
 void ViewEditor::record_rights_change(const std::string& path) {
   const OverlayEntry* change = overlay_.find_entry(path);
-  if (role_.is_writer() && change != nullptr && !change->is_temporary) path_notes_.record_rights_change(path);
+  if (change != nullptr && !change->is_temporary) path_notes_.record_rights_change(path);
+}
+
+void ViewEditor::record_descriptor_mode(const std::string& location) {
+  record_rights_change(private_files_.translate_proxy(location));
+  if (!role_.is_writer()) changed_mode_locations_.insert(location);
 }
 
 void ViewEditor::add_directory_change(const std::string& path, const Access& access) {
@@ -474,7 +480,8 @@ void ViewEditor::install_copy(const std::string& path, const OverlayEntry& chang
   const bool is_original = read_attributes(path) == view_.find_original(path);
   if (!is_original) back_up_file(view_, path, change.location);
   // The user may have changed the rights of the real file, or this invocation may have another umask.
-  if ((!is_original || change.copied_key != 0) && !change.is_temporary && !path_notes_.has_rights_change(path)) {
+  if ((!is_original || change.copied_key != 0) && !change.is_temporary && !path_notes_.has_rights_change(path) &&
+      !changed_mode_locations_.contains(change.location)) {
     constexpr mode_t shared_bits = S_IRWXG | S_IRWXO;
     // An original has the mode from before the program's changes.
     const mode_t mode = read_attributes(location).mode;

@@ -44,6 +44,8 @@ class ViewEditor {
   void create_directory(const FileState& file, const Access& access, mode_t mode, mode_t mask, bool is_temporary);
   /// Precedes a change of the access rights at `path`, or its reuse for another file. See PathNotes.
   void record_rights_change(const std::string& path);
+  /// The same for a change through a descriptor of `location`, which may be a private copy or a proxy.
+  void record_descriptor_mode(const std::string& location);
   /// A directory must be empty.
   void remove_entry(const FileState& file, const Access& access);
   void move_entry(const FileState& source, const FileState& destination, const Access& access);
@@ -146,6 +148,7 @@ class ViewEditor {
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};
   LocalRights local_rights_{view_, directory_attributes_};
   std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
+  std::set<std::string> changed_mode_locations_;          ///< See record_descriptor_mode().
   std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
   /// The first installed path of each first path and version, during an installation.
   std::map<std::pair<std::string, std::uint64_t>, std::string> installed_versions_;
