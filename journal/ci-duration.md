@@ -128,3 +128,8 @@ The profile of ThreadSanitizer's tests is flat: no caller has over 6%. Random pr
 `isolate_test` first reported every entry of a test's directory and of its `/dev/shm`. That failed 11 of 2,590 tests. Ten had left the `.reprise-*` link or socket
 of a run, and in one a killed run had written into a `TemporaryDirectory` during its removal. Both depend on the moment of a kill, so they would make tests
 fail now and then. The launcher removes these two kinds once all processes have ended, and reports everything else.
+
+## Each suite alone
+
+Every full run under load found [another rare failure](flaky-tests.md), and a refusal costs more than five minutes do. So the builds and linters now come first,
+and then the three suites run one after the other, with one job for each core. The idle priority had protected the tests only from the builds' CPU time, not from their disk writes.

@@ -108,3 +108,23 @@ It failed once in four full runs, with AddressSanitizer and other work on the ma
 
 The `open` now waits until the agent has written the note to its sockets. With a delay of 250 ms before each send, the unchanged test fails 5 of 5 times without that wait, and passes 5 of 5 with it.
 Waiting for acknowledgements would cost a round trip through the tree for each file. It would only move the limit, since a machine that is lost just before the `open` causes the same stop.
+
+## A refusal without a name
+
+CI refused 20bd5055 in `test-release`, and had kept only the end of the output. `.ci/run` now ends with the failed tests. Which one it was remains unknown.
+
+We ran the suite twice at loads of 100 to 650, the 284 new bug cases four more times, three of them 20 at a time on 8 cores, and the three new `Promises` 12 times each.
+A copy of the harness logged every wait that took over a third of its timeout. That found the two memory cases below before they had failed.
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `Promises.HoldOutsideTasksWithFormerCoordinators` | 1 of 2 suites; 0 of 60 alone | [A wrong mode after a second takeover](bug-former-coordinator-restores-old-modes.md) | Fixed in the file layer |
+| `FortranRecovery.StandardOutputAppearsOnce` | 1 of 2 suites | It expects the requested checkpoint, and a slow run had an automatic one after it | Those are off, as in `LocalRun.RestartsFromTheBeginningBeforeTheFirstCheckpoint`, which assumed the same |
+| stress-rotated-files-growth | 1 of 2 suites, by its timeout of 70 s | ext4 without a journal scans the recently deleted inodes for each new file | It runs on tmpfs: 30 s instead of 61 to 86 |
+| stress-repeated-listing-growth | None, but 78 and 85 of its 100 s | Since listings show true inode numbers, each of its 3 million entries took five system calls | One call for an unchanged file: 54 s |
+
+These times are single runs under differing loads.
+
+**Wrong guesses.** A checkout that other users cannot read, with a long path and an empty environment, changed nothing. The new tests never failed.
+
+**Still close.** launchers-sbatch-host-loss-not-requeued took 44.1 of its 45 s at a load of 288, and members-empty-voter-blocks-resume-after-removal 36.6 of 42 s. Timers take 30 s of each.
