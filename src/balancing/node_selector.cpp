@@ -5,7 +5,9 @@
 #include <numeric>
 #include <utility>
 
+#include "balancing/slowdown_detector.hpp"
 #include "data/registry.hpp"
+#include "placement/resized_tile_map.hpp"
 
 namespace reprise {
 namespace {
@@ -32,6 +34,7 @@ constexpr double max_busy_share = 0.75;
 constexpr double max_field_bytes_per_worker = 128e6;
 /// It doubles with each use.
 constexpr double first_retry_delay_seconds = 30;
+constexpr double first_absence_seconds = 60;
 constexpr double min_tile_count_task_share = 0.05;
 
 std::vector<std::uint32_t> list_all_nodes(std::uint32_t node_count) {
@@ -118,11 +121,52 @@ std::optional<TileMap> NodeSelector::add_window(const LoadWindow& window, const 
     --skipped_window_count_;
     return std::nullopt;
   }
+  if (restore_slow_nodes()) return tile_map;
   period_.add_window(window);
   if (period_.seconds < get_period_seconds()) return std::nullopt;
   std::optional<TileMap> target = end_period(std::exchange(period_, {}), tile_map, fields);
   if (target) skipped_window_count_ = transition_window_count;
   return target;
+}
+
+std::optional<TileMap> NodeSelector::remove_slow_node(std::uint32_t node, TileMap tile_map,
+                                                      const std::set<std::uint32_t>& tile_counts) {
+  if (!is_selected(node) || selected_nodes_.size() == 1 ||
+      return_seconds_.size() >= get_max_slow_node_count(node_count_))
+    return std::nullopt;
+  std::erase(selected_nodes_, node);
+  absence_seconds_[node] = std::max(first_absence_seconds, 2 * absence_seconds_[node]);
+  return_seconds_[node] = seconds_ + absence_seconds_[node];
+  period_ = {};
+  skipped_window_count_ = transition_window_count;
+
+  // To resize_tile_map(), the other nodes are one that follows the selected ones.
+  const auto selected_count = static_cast<std::uint32_t>(selected_nodes_.size());
+  for (const std::uint32_t tile_count : tile_counts) {
+    if (tile_count <= 1) continue;
+    std::vector<std::uint32_t> homes = tile_map.get_homes(tile_count);
+    for (std::uint32_t& home : homes)
+      home = is_selected(home) ? std::ranges::lower_bound(selected_nodes_, home) - selected_nodes_.begin()
+                               : selected_count;
+    TileMap renumbered(selected_count + 1);
+    renumbered.set_homes(tile_count, std::move(homes));
+    homes = resize_tile_map(renumbered, selected_count).get_homes(tile_count);
+    for (std::uint32_t& home : homes) home = selected_nodes_[home];
+    tile_map.set_homes(tile_count, std::move(homes));
+  }
+  return tile_map;
+}
+
+bool NodeSelector::restore_slow_nodes() {
+  if (!trials_.empty()) return false;
+  const std::size_t previous_count = selected_nodes_.size();
+  std::erase_if(return_seconds_, [this](const auto& entry) {
+    const auto& [node, seconds] = entry;
+    if (is_selected(node)) return true;  // A trial has been undone.
+    if (seconds_ >= seconds) selected_nodes_.insert(std::ranges::lower_bound(selected_nodes_, node), node);
+    return seconds_ >= seconds;
+  });
+  return selected_nodes_.size() != previous_count;
 }
 
 std::optional<TileMap> NodeSelector::end_period(const Period& period, const TileMap& tile_map, const Fields& fields) {

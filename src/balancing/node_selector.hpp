@@ -27,6 +27,10 @@ class NodeSelector {
   /// Returns a new tile map if the selection has changed, or if tiles with work are on other nodes. The Balancer must
   /// then start again.
   std::optional<TileMap> add_window(const LoadWindow& window, const TileMap& tile_map, const Fields& fields);
+  /// Deselects `node` for a time that doubles with each call, and returns a map without its tiles of `tile_counts`. The
+  /// Balancer must then start again. Returns nothing if too few nodes would remain.
+  std::optional<TileMap> remove_slow_node(std::uint32_t node, TileMap tile_map,
+                                          const std::set<std::uint32_t>& tile_counts);
 
   [[nodiscard]] const std::vector<std::uint32_t>& get_selected_nodes() const { return selected_nodes_; }
   [[nodiscard]] LoadWindow restrict_window(LoadWindow window) const;
@@ -68,6 +72,8 @@ class NodeSelector {
   };
 
   std::optional<TileMap> end_period(const Period& period, const TileMap& tile_map, const Fields& fields);
+  /// Selects the slow nodes whose time is over, and returns whether there was one.
+  bool restore_slow_nodes();
   /// Returns the tile map from before the latest trial.
   TileMap undo_trial(bool should_delay_next_trial);
   [[nodiscard]] double get_period_seconds() const;
@@ -85,6 +91,8 @@ class NodeSelector {
   double seconds_ = 0;         ///< Of all windows.
   double next_trial_seconds_ = 0;
   double retry_delay_seconds_;
+  std::map<std::uint32_t, double> return_seconds_;   ///< By slow node.
+  std::map<std::uint32_t, double> absence_seconds_;  ///< By node, of its last removal.
 };
 
 }  // namespace reprise

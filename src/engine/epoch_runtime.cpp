@@ -113,6 +113,7 @@ void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
   checkpointer_.on_tick();
   engine_.on_tick(now, idle_duration);
   if (load_monitor_) load_monitor_->make_progress();
+  if (load_monitor_) load_monitor_->check_speed(now);
   if (placement_controller_) placement_controller_->on_tick(now);
   const bool is_report_due = stream_.is_report_due(now);
   if (is_report_due) count_field_bytes();

@@ -9,6 +9,8 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_stored_phase_count = std::size_t{1} << 16;
+/// Further samples stay in the TaskSampler, which bounds them, until the next window.
+constexpr std::size_t max_early_sample_count = 4096;
 /// Phases that stay after their window, so that those which are as long as a window can recur too.
 constexpr std::ptrdiff_t kept_phase_count = 32;
 /// A phase that occurs less often in a window gets the id 0.
@@ -47,6 +49,9 @@ LoadMonitor::LoadMonitor(Stream& stream, Engine& engine)
     reports_ += payload;
     --missing_child_count_;
     make_progress();
+  });
+  messenger.set_control_handler(Control::slowdown_notice, [this](std::uint32_t, std::string_view payload) {
+    forward_notice(parse_payload<SlowdownNotice>(payload));
   });
 }
 
@@ -103,11 +108,31 @@ std::optional<LoadWindow> LoadMonitor::take_window() {
   return window;
 }
 
+void LoadMonitor::collect_samples() {
+  const std::size_t previous_count = samples_.size();
+  sampler_.take_samples(samples_, traffic_);
+  for (const TaskSampler::Sample& sample : std::span(samples_).subspan(previous_count))
+    slowdown_detector_.add_sample(sample.tile, sample.task_count, sample.duration);
+}
+
+void LoadMonitor::check_speed(Duration now) {
+  if (now < next_check_time_) return;
+  next_check_time_ = now + SlowdownDetector::period;
+  if (samples_.size() - old_sample_count_ < max_early_sample_count) collect_samples();
+  if (const auto notice = slowdown_detector_.end_period(stream_.tile_map)) forward_notice(*notice);
+}
+
+void LoadMonitor::forward_notice(const SlowdownNotice& notice) {
+  const std::optional<std::uint32_t> parent = engine_.get_control_tree().parent;
+  if (!parent) return slowdown_tally_.add_notice(notice);
+  if (!is_closed_) engine_.get_messenger().send_control(*parent, Control::slowdown_notice, view_bytes(notice));
+}
+
 NodeLoad LoadMonitor::measure_load(const Request& request) {
   const FloatExceptionMask mask;
-  const std::size_t old_sample_count = samples_.size();
-  TaskSampler::Traffic traffic;
-  sampler_.take_samples(samples_, traffic);
+  collect_samples();
+  const std::size_t old_sample_count = old_sample_count_;
+  const TaskSampler::Traffic traffic = std::exchange(traffic_, {});
   sampler_.set_records_traffic(request.should_record_traffic != 0);
 
   // The overheads are those since the last report, whatever the positions of the operations.
@@ -170,6 +195,7 @@ std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::
       ++get_totals(get_tile_id(plan.placement.tile, plan.placement.tile_count), position).task_count;
   });
   std::erase_if(samples_, [&](const TaskSampler::Sample& sample) { return sample.position < request.end_position; });
+  old_sample_count_ = samples_.size();
   if (phases_end - phases_.begin() > kept_phase_count) phases_.erase(phases_.begin(), phases_end - kept_phase_count);
   return compute_tile_loads(totals);
 }

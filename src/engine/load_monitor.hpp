@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "balancing/slowdown_detector.hpp"
 #include "engine/engine.hpp"
 #include "execution/task_sampler.hpp"
 
@@ -37,6 +38,10 @@ class LoadMonitor {
   void request_window(const Request& request);
   /// Passes this subtree's loads on, once each of its nodes has issued the window.
   void make_progress();
+  /// Tells node 0 of a slowdown of this node, without waiting for a window.
+  void check_speed(Duration now);
+  /// On node 0. See SlowdownTally.
+  std::optional<SlowdownNotice> take_slow_node() { return slowdown_tally_.take_slow_node(); }
   /// On node 0: the requested window, if it is complete.
   std::optional<LoadWindow> take_window();
   /// No message is sent afterwards, since the other nodes are about to exit.
@@ -49,6 +54,8 @@ class LoadMonitor {
     std::uint32_t id = 0;
   };
 
+  void collect_samples();
+  void forward_notice(const SlowdownNotice& notice);
   NodeLoad measure_load(const Request& request);
   std::vector<TileLoad> take_tile_loads(const Request& request, std::size_t old_sample_count);
 
@@ -60,7 +67,12 @@ class LoadMonitor {
   std::uint64_t last_wait_position_ = 0;
   std::deque<Phase> phases_;
   std::vector<TaskSampler::Sample> samples_;  ///< Beyond the last window.
+  std::size_t old_sample_count_ = 0;          ///< The first of `samples_`, whose durations the last window has counted.
+  TaskSampler::Traffic traffic_;              ///< Since the last window.
   Duration report_time_;
+  SlowdownDetector slowdown_detector_{stream_.layout.node_index};
+  SlowdownTally slowdown_tally_{stream_.layout.node_count};
+  Duration next_check_time_{};
   Duration reported_idle_time_{};
   Duration reported_loop_time_{};
 

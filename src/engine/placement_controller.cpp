@@ -34,6 +34,7 @@ PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, M
 
 void PlacementController::on_tick(Duration now) {
   if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
+  if (const auto notice = migrator_.can_propose() ? monitor_.take_slow_node() : std::nullopt) empty_slow_node(*notice);
   const Duration window_duration = std::clamp(std::max(planning_factor * planning_duration_, useful_window_duration_),
                                               monitor_.get_min_window_duration(), max_window_duration);
   if (!requested_window_ && now >= window_start_time_ + window_duration && migrator_.can_propose() &&
@@ -43,6 +44,16 @@ void PlacementController::on_tick(Duration now) {
   if (now >= next_save_time_) {
     next_save_time_ = now + std::min<Duration>(now - start_time_, 30s);
     save_history();
+  }
+}
+
+void PlacementController::empty_slow_node(const SlowdownNotice& notice) {
+  const FloatExceptionMask mask;
+  std::set<std::uint32_t> tile_counts = describe_fields(stream_.registry).tile_counts;
+  tile_counts.insert(notice.tile_count);
+  if (const std::optional<TileMap> target = selector_.remove_slow_node(notice.node, stream_.tile_map, tile_counts)) {
+    balancer_.emplace();
+    is_selection_migrating_ = migrator_.propose_tile_map(*target);
   }
 }
 

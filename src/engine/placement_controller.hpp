@@ -19,6 +19,7 @@ class PlacementController {
 
  private:
   void save_history();
+  void empty_slow_node(const SlowdownNotice& notice);
   void begin_window(Duration now);
   void end_window(Duration now);
   void handle_window(LoadWindow& window, Duration now);

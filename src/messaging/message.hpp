@@ -76,6 +76,7 @@ enum class Control : std::uint8_t {
   stop_decision,
   schedule_choice,
   timestamp,
+  slowdown_notice,
   count
 };
 

@@ -130,6 +130,22 @@ TEST(NodeSelector, KeepsAllNodesWithALowLatencyMuchWorkLargeFieldsOrFewReduction
   }
 }
 
+TEST(NodeSelector, EmptiesASlowNodeForAGrowingTime) {
+  SelectedCluster cluster;
+  cluster.reductions_per_step = 0;
+  for (const double seconds : {60.0, 120.0}) {
+    const TileMap target = cluster.selector.remove_slow_node(5, cluster.tile_map, {1, 200}).value();
+    for (const TileMove& move : cluster.tile_map.list_moves(target)) EXPECT_EQ(move.source, 5);
+    cluster.tile_map = target;
+    EXPECT_FALSE(cluster.list_homes(200).contains(5));
+    EXPECT_FALSE(cluster.selector.remove_slow_node(5, cluster.tile_map, {200}));
+    cluster.run_for(seconds - 5);
+    EXPECT_EQ(cluster.selector.get_selected_nodes().size(), SelectedCluster::node_count - 1);
+    cluster.run_for(10);
+    EXPECT_EQ(cluster.selector.get_selected_nodes().size(), SelectedCluster::node_count);
+  }
+}
+
 TEST(NodeSelector, TranslatesBetweenSelectedAndAllNodes) {
   SelectedCluster cluster;
   cluster.run_for(10);
