@@ -400,6 +400,9 @@ void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
 void EpochMember::end_silence(Silence& silence) {
   const Duration now = node_.get_time();
   if (silence.start_time) node_.timeout.add_gap(now - *silence.start_time);
+  // Heartbeats that an outage has delayed arrive together, and only the round trip of the last one is measured.
+  if (silence.start_time && now - *silence.start_time >= 2 * node_.config.get_heartbeat_interval())
+    node_.health.request_link_tests();
   silence = {0, now};
 }
 

@@ -93,11 +93,7 @@ void HealthMonitor::check_link(const std::vector<NodeId>& partners, const Exclus
     link_tester_ = std::make_unique<LinkTester>(node_.platform, node_.credentials);
     test_start_time_ = now;
   }
-  // In a fixed order, the periodic outages of a link can miss one partner every time.
-  const std::size_t index = node_.generate_random_number() % (2 * partners.size());
-  const NodeId partner = index < partners.size() && link_history_.has_slow_tests()
-                             ? partners[index]
-                             : link_history_.choose_partner().value();
+  const NodeId partner = link_history_.choose_partner().value();
   const bool is_cut = exclusion != nullptr && exclusion->cut_peer;
   link_tester_->start_test(partner, node_.config.get_address(partner, Service::agent),
                            is_cut ? 0 : round_trips_per_test,

@@ -8,11 +8,11 @@
 namespace reprise::cluster {
 namespace {
 
-/// TCP's shortest retransmission timeout. A test without losses takes so long at about 30 Mbit/s.
-constexpr Duration slow_test_duration = std::chrono::milliseconds(200);
 constexpr Duration fast_test_duration = slow_test_duration / 2;
 constexpr std::size_t kept_test_count = 4;
 constexpr Duration max_test_age = std::chrono::seconds(15);
+/// A fault has ended if no test has been slow for this long.
+constexpr Duration max_slow_test_gap = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -28,8 +28,11 @@ void LinkHistory::add_result(const LinkTester::Result& result, Duration time) {
   partner.test_time = time;
   const bool is_slow = result.duration >= slow_test_duration;
   if (!is_slow && !result.is_complete) return;  // The peer's agent has ended, or this one had no core.
-  if (is_slow && partner.count_tests(slow_test_duration, kept_test_count) == 0) partner.first_slow_time = time;
-  if (is_slow) partner.last_slow_time = time;
+  if (is_slow) {
+    partner.first_slow_time = partner.first_slow_time.value_or(time);
+    partner.last_slow_time = time;
+    is_suspended_ = result.is_suspended;
+  }
   partner.durations.push_front(result.duration);
   if (partner.durations.size() > kept_test_count) partner.durations.pop_back();
 }
@@ -38,18 +41,28 @@ void LinkHistory::set_partners(const std::vector<NodeId>& partners, Duration tim
   std::erase_if(partners_, [&](const auto& entry) {
     return std::ranges::count(partners, entry.first) == 0 || entry.second.test_time < time - max_test_age;
   });
-  for (const NodeId partner : partners) partners_[partner];
+  for (const NodeId id : partners) {
+    Partner& partner = partners_[id];
+    if (partner.last_slow_time >= time - max_test_age) continue;
+    partner.first_slow_time.reset();
+    partner.last_slow_time = Duration::min();
+  }
+  time_ = time;
 }
 
+// In a fixed order, the periodic outages of a link can miss one partner every time.
 std::optional<NodeId> LinkHistory::choose_partner() const {
-  const auto entry = std::ranges::min_element(partners_, {}, [](const auto& other) { return other.second.test_time; });
+  const auto entry = std::ranges::min_element(
+      partners_, {}, [](const auto& other) { return std::pair(other.second.last_slow_time, other.second.test_time); });
   return entry == partners_.end() ? std::nullopt : std::optional(entry->first);
 }
 
 bool LinkHistory::has_slow_tests() const {
-  return std::ranges::count_if(std::views::values(partners_), [](const Partner& partner) {
-           return partner.count_tests(slow_test_duration, 2) != 0;
-         }) >= 2;
+  const auto partners = std::views::values(partners_);
+  const auto is_recent = [this](const Partner& partner) { return partner.last_slow_time >= time_ - max_slow_test_gap; };
+  return std::ranges::any_of(partners, is_recent) && std::ranges::count_if(partners, [](const Partner& partner) {
+                                                       return partner.first_slow_time.has_value();
+                                                     }) >= 2;
 }
 
 bool LinkHistory::has_recovered() const {
@@ -65,16 +78,17 @@ void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& 
   bool is_suspect = partners_.size() >= 2;
   bool is_confirmed = has_slow_tests();
   std::size_t fast_partner_count = 0;
-  Duration duration = Duration::max();
   Duration first_slow_time = Duration::max();
+  Duration all_slow_time = Duration::min();  // Earlier slow tests may be the fault of their partners.
   Duration last_slow_time = Duration::min();
   for (const Partner& partner : std::views::values(partners_)) {
     const std::ptrdiff_t count = partner.count_tests(fast_test_duration, kept_test_count);
-    is_suspect &= count != 0;
+    is_suspect &= count != 0 || partner.first_slow_time;
     fast_partner_count += count == 0 && partner.durations.size() >= 2 ? 1 : 0;
-    is_confirmed &= partner.count_tests(slow_test_duration, kept_test_count) != 0;
-    duration = std::min(duration, partner.last_slow_time - partner.first_slow_time);
-    first_slow_time = std::min(first_slow_time, partner.first_slow_time);
+    is_confirmed &= partner.first_slow_time && partner.last_slow_time != partner.first_slow_time;
+    if (!partner.first_slow_time) continue;
+    first_slow_time = std::min(first_slow_time, *partner.first_slow_time);
+    all_slow_time = std::max(all_slow_time, *partner.first_slow_time);
     last_slow_time = std::max(last_slow_time, partner.last_slow_time);
   }
   if (!is_suspect) {
@@ -83,9 +97,11 @@ void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& 
     return;
   }
   Symptom& symptom = report.symptoms.emplace_back(Symptom{node, Degradation::slow_link});
-  if (!is_confirmed || duration < min_duration) return;
+  if (!is_confirmed || last_slow_time - all_slow_time < min_duration) return;
   symptom.duration = last_slow_time - first_slow_time;
-  symptom.description = fmt::format("its link is slow or loses packets, in tests with {} machines", partners_.size());
+  symptom.description =
+      is_suspended_ ? "its processes are suspended for much of the time"
+                    : fmt::format("its link is slow or loses packets, in tests with {} machines", partners_.size());
 }
 
 }  // namespace reprise::cluster

@@ -16,27 +16,30 @@ class LinkHistory {
   void add_result(const LinkTester::Result& result, Duration time);
   /// Forgets other partners, and the results that are too old at `time`.
   void set_partners(const std::vector<NodeId>& partners, Duration time);
-  /// The partner whose last test is the oldest.
+  /// The partner whose last slow test is the oldest, or else whose last test is.
   [[nodiscard]] std::optional<NodeId> choose_partner() const;
 
   /// Whether further tests may confirm a symptom.
   [[nodiscard]] bool has_slow_tests() const;
   /// Whether the last tests with most partners were fast.
   [[nodiscard]] bool has_recovered() const;
-  /// Adds the result for `node`. A symptom is confirmed once tests with each partner have been slow for `min_duration`.
+  /// Adds the result for `node`. A symptom is confirmed once two tests with each partner have been slow, and slow tests
+  /// have continued for `min_duration` since the first with the last partner.
   void fill_report(NodeId node, Duration min_duration, HealthReport& report) const;
 
  private:
   struct Partner {
     std::deque<Duration> durations;  ///< The newest one first.
     Duration test_time = Duration::min();
-    Duration first_slow_time{0};  ///< Since `durations` last had no slow test.
-    Duration last_slow_time{0};
+    std::optional<Duration> first_slow_time;  ///< Both are reset once `last_slow_time` is too old.
+    Duration last_slow_time = Duration::min();
 
     [[nodiscard]] std::ptrdiff_t count_tests(Duration min_duration, std::size_t newest_count) const;
   };
 
   std::map<NodeId, Partner> partners_;
+  Duration time_{0};           ///< Of the last set_partners().
+  bool is_suspended_ = false;  ///< Of the last slow test.
 };
 
 }  // namespace reprise::cluster

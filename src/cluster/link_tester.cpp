@@ -9,6 +9,10 @@ namespace reprise::cluster {
 namespace {
 
 constexpr std::size_t echo_bytes = std::size_t{32} << 10;
+/// Without pauses, a test would fit between two outages of a link, or two suspensions of a throttled machine.
+constexpr Duration echo_pause = std::chrono::milliseconds(25);
+/// A pause that ends less late may have shared the host of its virtual machine.
+constexpr Duration min_suspension_duration = std::chrono::milliseconds(100);
 
 /// An agent takes no connection with this index for that of another agent.
 Credentials remove_node_index(Credentials credentials) {
@@ -70,21 +74,32 @@ std::optional<Duration> LinkTester::exchange_frame(ConnectionId connection, Dura
 LinkTester::Result LinkTester::run_test(NodeId peer, const Address& address, int round_trip_count, Duration timeout) {
   if (!connections_.contains(peer)) connections_[peer] = endpoint_.connect(address, peer);
   const ConnectionId connection = connections_.at(peer);
-  const auto get_time = [this] { return platform_.get_clock().get_time() - platform_.measure_scheduling_delay(); };
-  const Duration deadline = platform_.get_clock().get_time() + timeout;
-  Duration start_time = get_time();
-  std::optional<Duration> peer_delay = exchange_frame(connection, deadline);
-  if (peer_delay) start_time = get_time();
-  for (int count = 0; peer_delay && count < round_trip_count; ++count) {
-    const Duration previous_delay = *std::exchange(peer_delay, exchange_frame(connection, deadline));
-    start_time += peer_delay.value_or(previous_delay) - previous_delay;
+  Clock& clock = platform_.get_clock();
+  const auto get_time = [&] { return clock.get_time() - platform_.measure_scheduling_delay(); };
+  auto take_elapsed_time = [&, time = get_time()]() mutable {
+    const Duration previous_time = std::exchange(time, get_time());
+    return time - previous_time;
+  };
+  Result result{peer};
+  std::optional<Duration> peer_delay = exchange_frame(connection, clock.get_time() + timeout);
+  if (const Duration duration = take_elapsed_time(); !peer_delay) result.duration = duration;
+  for (int count = 0; peer_delay && count < round_trip_count && result.duration < slow_test_duration; ++count) {
+    clock.sleep_for(echo_pause);
+    if (const Duration delay = take_elapsed_time() - echo_pause; delay >= min_suspension_duration) {
+      result.duration += delay;
+      result.is_suspended = true;
+    }
+    const Duration previous_delay = *std::exchange(peer_delay, exchange_frame(connection, clock.get_time() + timeout));
+    result.duration +=
+        std::max(Duration::zero(), take_elapsed_time() - (peer_delay.value_or(previous_delay) - previous_delay));
   }
+  result.is_complete = peer_delay.has_value();
   if (!peer_delay) {
     // A new connection does not wait for TCP's backoff.
     endpoint_.close(connection);
     connections_.erase(peer);
   }
-  return {peer, std::max(Duration::zero(), get_time() - start_time), peer_delay.has_value()};
+  return result;
 }
 
 }  // namespace reprise::cluster

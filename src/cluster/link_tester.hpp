@@ -4,6 +4,7 @@
 #include <map>
 
 #include "checkpoint/job_queue.hpp"
+#include "checkpoint/storage.hpp"
 #include "network/endpoint.hpp"
 
 namespace reprise::cluster {
@@ -12,20 +13,25 @@ namespace reprise::cluster {
 inline constexpr std::uint8_t echo_frame_type = 3;
 std::string create_echo(Platform& platform, std::string_view frame);
 
+/// TCP's shortest retransmission timeout. A test without losses takes so long at about 30 Mbit/s.
+inline constexpr Duration slow_test_duration = std::chrono::milliseconds(200);
+
 /// Times round trips to other agents on a background thread. It has its own connections, so a link that drops large
 /// packets delays no heartbeat.
 class LinkTester {
  public:
   struct Result {
     NodeId peer = 0;
-    Duration duration{0};  ///< Without the time for which either end has waited for a core.
+    Duration duration{0};  ///< Without the pauses, and the time for which either end has waited for a core.
     bool is_complete = false;
+    bool is_suspended = false;  ///< `duration` includes a time in which this process did not run.
   };
 
   LinkTester(Platform& platform, Credentials credentials);
   ~LinkTester();
 
-  /// Times `round_trip_count` echoes of 32 KiB, after one that opens the connection. Requires !is_busy().
+  /// Times `round_trip_count` echoes of 32 KiB, after one that opens the connection, and stops once they have taken
+  /// `slow_test_duration`. `timeout` applies to each echo. Requires !is_busy().
   void start_test(NodeId peer, const Address& address, int round_trip_count, Duration timeout);
   /// True from start_test() until take_result() has returned the result.
   [[nodiscard]] bool is_busy() const { return is_busy_; }

@@ -10,7 +10,7 @@
 namespace reprise::cluster {
 
 enum class Degradation : std::uint8_t {
-  slow_link,        ///< Also one that loses packets or is often down.
+  slow_link,        ///< Also one that loses packets or is often down, and a machine that is often suspended.
   slow_disk,        ///< That of the node's directory.
   blocked_thread,   ///< It waits for a file system.
   failing_program,  ///< It is killed or suspended repeatedly.

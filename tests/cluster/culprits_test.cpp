@@ -122,5 +122,15 @@ TEST(LinkHistory, BlamesTheNodeOnlyForLastingDelaysWithAllPartners) {
               ElementsAre(0));
 }
 
+TEST(LinkHistory, BlamesALinkWhoseOutagesHaveThePeriodOfThePartners) {
+  const auto get_duration = [](NodeId, Duration time) { return time % 1500ms == 0s ? 900ms : 5ms; };
+  EXPECT_TRUE(test_links(get_duration).symptoms.at(0).is_confirmed());
+}
+
+TEST(LinkHistory, DoesNotAddTheFaultOfAPartnerToAShortOutage) {
+  const auto get_duration = [](NodeId partner, Duration time) { return partner == 3 || time > 16s ? 900ms : 5ms; };
+  for (const Symptom& symptom : test_links(get_duration).symptoms) EXPECT_FALSE(symptom.is_confirmed());
+}
+
 }  // namespace
 }  // namespace reprise::cluster
