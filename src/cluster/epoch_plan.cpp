@@ -541,6 +541,9 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
   // A voter with an empty disk may have saved a later membership, in which removed nodes vote again.
   const bool has_all_states =
       has_all_voters && std::ranges::all_of(voters, [&](NodeId node) { return run.has_member(responses.at(node)); });
+  // Otherwise a quorum of them has saved any later membership, so one rolled-back disk cannot hide that.
+  if (!is_first_start && has_all_states && has_any(responses, &ProbeResponse::is_resume) && tolerates_damage(1))
+    return true;
   if (!is_first_start && wait_time >= config.failure_timeout && (has_all_states || tolerates_damage(2))) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The intact disks are a quorum, so one of them has saved any later membership unless it was rolled back too.

@@ -88,6 +88,20 @@ TEST(EpochPlan, NeedsBothQuorumsWhileTheVotersChange) {
   }
 }
 
+TEST(EpochPlan, ResumesAtOnceWithAllVotersUnlessOneDiskCouldHideALaterMembership) {
+  const AgentConfig config = create_config(5, 0);
+  for (const auto& [voters, non_voters, is_immediate] :
+       {std::tuple(std::vector<NodeId>{2, 3, 4}, std::set<NodeId>{0, 1}, true), {{4}, {0, 1, 2, 3}, false}}) {
+    ProbeResponses responses = create_members(config, voters);
+    set_membership(config, {.epoch = 4, .version = 2, .non_voters = non_voters}, {4}, responses);
+    for (auto& entry : responses) {
+      entry.second.is_current = false;
+      entry.second.is_resume = true;
+    }
+    EXPECT_EQ(can_form_epoch(config, responses, 0s), is_immediate) << voters.size();
+  }
+}
+
 TEST(EpochPlan, AnotherHostListNeedsAllItsNodesOnceTheMembershipHasChanged) {
   const AgentConfig config = create_config(9, 0);
   ProbeResponses responses = create_members(config, {0, 1, 2, 3, 4, 5, 6, 7});
