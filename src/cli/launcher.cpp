@@ -82,8 +82,8 @@ class Launcher final : public AgentPool {
         const auto& process = slots_[id].process;
         if (recorder_.is_waiting_for_nodes() && process && process->is_suspended()) process->send_signal(SIGKILL);
         if (recorder_.get_outcome() || is_terminating_) restart_time.reset();
-        if (restart_time && get_time() >= *restart_time && !resizer_.is_drained(id)) start_agent(id);
       }
+      start_due_agents();
     }
     abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
   }
@@ -106,13 +106,33 @@ class Launcher final : public AgentPool {
   void add_agent(const UserRequest& request) override {
     if (!request.hosts.empty())
       throw std::invalid_argument("--hostfile: the nodes of a local run listen only on this machine");
-    slots_.emplace_back().is_restart = true;
-    try {
-      start_agent(slots_.size() - 1);
-    } catch (const std::system_error&) {
-      slots_.pop_back();
-      throw;
+    AgentSlot& slot = slots_.emplace_back();
+    slot.is_restart = true;
+    slot.restart_time = get_time();
+  }
+
+  /// The agents of a resize start in batches, since they take the cores of the coordinator that must admit them.
+  void start_due_agents() {
+    std::size_t joining_count = 0;
+    for (NodeId id = 0; id < slots_.size(); ++id) {
+      const AgentSlot& slot = slots_[id];
+      if (slot.process && resizer_.is_joining(id)) ++joining_count;
+      if (!slot.restart_time || get_time() < *slot.restart_time || resizer_.is_drained(id)) continue;
+      if (!resizer_.is_starting(id) && !resizer_.is_leaving(id)) {
+        start_agent(id);
+      } else if (joining_count++ < max_joining_count_) {
+        start_added_agent(id);
+      }
     }
+  }
+
+  /// A lack of processes or memory must not end the run.
+  void start_added_agent(NodeId id) try { start_agent(id); } catch (const std::system_error& error) {
+    AgentSlot& slot = slots_[id];
+    if (slot.process) return;  // handle_agent_exit() follows.
+    if (slot.early_error_count++ == 0)
+      recorder_.record(cluster::LogMessage{fmt::format("cannot start the agent of node {}: {}", id, error.what())});
+    slot.restart_time = get_time() + first_restart_delay;
   }
 
   [[nodiscard]] std::vector<Address> list_added_nodes() const override {
@@ -227,6 +247,7 @@ class Launcher final : public AgentPool {
   RunRecorder& recorder_;
   std::deque<AgentSlot> slots_;
   Resizer resizer_{*this, recorder_};
+  const std::size_t max_joining_count_ = std::max<std::size_t>(32, 8 * get_allowed_core_count());
   Descriptor signals_;
   bool is_terminating_ = false;
   bool is_aborted_ = false;

@@ -21,7 +21,8 @@ class AgentPool {
   virtual void reset_failures(NodeId id) = 0;
   /// Whether the drained node `id` may be started again for `request`.
   [[nodiscard]] virtual bool is_reusable(NodeId id, const UserRequest& request) const = 0;
-  /// Starts an agent with the next id. Throws an exception with a message for the user, and then adds none.
+  /// Adds an agent with the next id, which starts soon. Throws an exception with a message for the user, and then adds
+  /// none.
   virtual void add_agent(const UserRequest& request) = 0;
   /// The addresses of the added agents, as far as all earlier ones are known too.
   [[nodiscard]] virtual std::vector<Address> list_added_nodes() const = 0;
@@ -42,6 +43,7 @@ class Resizer {
   [[nodiscard]] bool is_leaving(NodeId id) const { return leaving_nodes_.contains(id) || is_drained(id); }
   /// Whether a resize has started node `id`, and waits for it.
   [[nodiscard]] bool is_starting(NodeId id) const { return starting_nodes_.contains(id); }
+  [[nodiscard]] bool is_joining(NodeId id) const { return is_starting(id) && !is_present(id); }
   /// Refuses the resize that has added the nodes from `first_id` on, which the pool has removed again.
   void cancel_added_nodes(NodeId first_id, const std::string& error);
 

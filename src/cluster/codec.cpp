@@ -51,6 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, mess
                                    rank_zero_id, is_mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end, shared_argument_hash,
                                    failure_domain, address, is_current, overwritten_run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinAck, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, message, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash, directory_hash)

@@ -29,6 +29,7 @@ constexpr Duration last_copy_handover_timeout = std::chrono::seconds(7);
 constexpr Duration agent_restart_time = std::chrono::seconds(5);
 /// The repair of the copies with which an epoch begins ends in a commit, unless it fails. A drain waits so long for it.
 constexpr Duration repair_wait_time = std::chrono::seconds(5);
+constexpr Duration checkpoint_interval_during_growth = std::chrono::seconds(15);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -86,6 +87,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (std::holds_alternative<CheckpointStart>(*message)) excluder_.handle_checkpoint_start();
   if (schedule_ && std::holds_alternative<CheckpointStart>(*message))
     schedule_->handle_snapshot_start(node_.get_time());
+  if (std::holds_alternative<SnapshotEnd>(*message)) snapshot_end_time_ = node_.get_time();
   if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
   if (schedule_ && std::holds_alternative<CommitRequest>(*message)) schedule_->handle_commit_request(node_.get_time());
   node_.state.task_position = program_.get_node_report().task_position;
@@ -121,7 +123,8 @@ void Coordinator::advance_drains(const SubtreeProgress& progress) {
   const bool is_repairing =
       state_.sequence == 1 && state_.checkpoint && node_.get_time() - start_time_ < repair_wait_time;
   // A spare's follower is ready once it has reached a checkpoint.
-  if (!handover_cause_ && ((changer_.needs_checkpoint() && !is_repairing) || is_growth_requested()) &&
+  const bool needs_followers = is_growth_requested() && !admission_.are_further_joins_expected();
+  if (!handover_cause_ && ((changer_.needs_checkpoint() && !is_repairing) || needs_followers) &&
       std::exchange(requested_sequence_, state_.sequence) != state_.sequence)
     program_.request_checkpoint();
 }
@@ -226,6 +229,11 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (has_progressed) node_.silent_peers = {};
   excluder_.handle_acknowledgement();
+  if (const auto start_time = std::exchange(snapshot_end_time_, std::nullopt)) {
+    // One slow checkpoint may have waited for etcd or a stalled disk.
+    const Duration duration = node_.get_time() - *start_time;
+    save_duration_ = std::min(duration, std::exchange(last_save_duration_, duration).value_or(duration));
+  }
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   const bool needs_excluded_nodes =
       is_resize_requested_ && member_.get_active_nodes().size() + list_available_spares(state).size() <
@@ -267,7 +275,7 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
   // The programs wait for the checkpoint of a handover, so an optional one follows right after another has succeeded.
   if (!has_progressed && !is_growth_requested()) return std::nullopt;
   const std::size_t available_count = std::min(spares.size(), target_count - active_nodes.size());
-  if (has_progressed && !is_handover_due(active_nodes.size(), available_count, std::chrono::hours(1))) {
+  if (has_progressed && !is_handover_due(active_nodes.size(), available_count, std::chrono::hours(1), save_duration_)) {
     if (is_sharing_outdated_) return "the output files get copies, since a machine lacks their directory";
     if (state_.is_placement_outdated) return "the copies are spread over the machines that have joined";
   }
@@ -275,10 +283,10 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
     return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
   });
   const std::size_t added_count = std::min(spares.size(), available_count);
-  const bool is_due = is_growth_requested()
-                          ? added_count == available_count
-                          : is_handover_due(active_nodes.size(), added_count, node_.get_time() - start_time_);
-  if (!is_due) return std::nullopt;
+  const bool is_due = is_growth_requested() ? added_count == available_count
+                                            : is_handover_due(active_nodes.size(), added_count,
+                                                              node_.get_time() - start_time_, save_duration_);
+  if (!is_due || admission_.are_further_joins_expected()) return std::nullopt;
   const NodeId node = spares.front().node;
   return node_.describe(node) + (node < node_.config.nodes.size() ? " rejoins the run" : " joins the active nodes");
 }
@@ -452,7 +460,10 @@ void Coordinator::process_events() {
                         state_.checkpoint.has_value());
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
-  if (schedule_ && !handover_cause_ &&
+  // Each checkpoint costs every new spare a write and a fast-forward, which would delay the start of the others.
+  const bool is_deferred = is_resize_requested_ && admission_.are_further_joins_expected() &&
+                           node_.get_time() - excluder_.get_acknowledgement_time() < checkpoint_interval_during_growth;
+  if (schedule_ && !handover_cause_ && !is_deferred &&
       schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
     program_.request_checkpoint();
   if (progress.is_all_standing_by) return hand_over(progress);

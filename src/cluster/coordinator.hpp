@@ -80,6 +80,9 @@ class Coordinator final : public RootObserver {
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;
   FollowerSchedule follower_schedule_;
+  std::optional<Duration> snapshot_end_time_;  ///< Of the checkpoint in progress.
+  std::optional<Duration> last_save_duration_;
+  Duration save_duration_{0};  ///< See is_handover_due().
   std::optional<std::string> handover_cause_;
   std::size_t terminating_count_ = 0;
   Duration termination_time_{0};          ///< When `terminating_count_` last grew.

@@ -17,6 +17,8 @@ namespace {
 constexpr NodeId independent_candidate_count = 5;
 /// A new agent waits so long for the other nodes of its command, although its run has ended.
 constexpr Duration ended_run_timeout = std::chrono::seconds(10);
+/// A node without a state adds nothing to an election, and its probes would delay a coordinator that is only busy.
+constexpr Duration added_node_election_delay = std::chrono::minutes(1);
 
 /// The root of a Succession plans at most one epoch in all its attempts, so one promise serves for all of them.
 bool is_same_succession(const SuccessionRequest& request, const SuccessionRequest& other) {
@@ -60,6 +62,11 @@ bool is_node_of_run(const Node& node, const Redirect& redirect) {
   return run_id.empty() ? redirect.argument_hash == node.config.argument_hash : redirect.run_id == run_id;
 }
 
+/// Whether `node` is one of possibly hundreds that a resize starts, and has not been in an epoch yet.
+bool is_added_by_launcher(const Node& node) {
+  return node.config.has_launcher && node.config.id >= node.config.nodes.size() && node.state.last_epoch == 0;
+}
+
 /// The ends of the link of `failure`, if that may be one of many between two groups of machines.
 std::vector<NodeId> list_link_ends(const AgentConfig& config, const std::optional<Failure>& failure) {
   constexpr std::size_t min_machine_count = 5;  // Two on each side, and the candidate.
@@ -77,6 +84,7 @@ EpochSearch::EpochSearch(Node& node) : node_(node) {
   const bool is_first_voter = config_.is_resume && !config_.is_restart && expected_nodes_.contains(config_.id) &&
                               *expected_nodes_.begin() == config_.id;
   if (config_.id != 0 && !is_first_voter) postpone_election(config_.failure_timeout);
+  if (is_added_by_launcher(node)) postpone_election(added_node_election_delay);
   // In a tree of one level, node 0 is connected to all agents anyway.
   if (config_.target_active_count <= tree_fan_out + 1 || config_.id >= config_.nodes.size()) return;
   SuccessionRequest request = plan_first_succession(config_);
@@ -96,7 +104,7 @@ EpochSearch::EpochSearch(Node& node, const EpochEnd& end)
   for (const auto& [neighbour, tick_count] : end.neighbours) {
     if (tick_count > node.timeout.get_tick_count() / 2) silent_neighbours_.push_back(neighbour);
   }
-  const std::uint32_t order = node.state.rank.value_or(config_.nodes.size());
+  const std::uint32_t order = node.state.rank.value_or(config_.get_node_count());
   election_time_ += get_election_delay(order);
   // Below a second failed node, a SuccessionRequest arrives only with its next attempt.
   if (order > tree_fan_out) election_time_ += node.timeout.get_duration();
@@ -144,6 +152,12 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
   if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
   if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
   if (const auto* request = std::get_if<SuccessionRequest>(&message)) return handle_succession_request(peer, *request);
+  if (const auto* ack = std::get_if<JoinAck>(&message); ack != nullptr && ack->incarnation == node_.incarnation) {
+    // The elections of many joining agents would open a connection between each pair of nodes.
+    coordinator_id_ = peer;
+    ack_expiry_time_ = node_.get_time() + config_.failure_timeout / 2;
+    postpone_election(config_.failure_timeout);
+  }
   const auto* delay = std::get_if<PromiseDelay>(&message);
   if (delay != nullptr && peer == promised_peer_ && delay->epoch == node_.state.promised_epoch) extend_promise();
   if (succession_) succession_->handle_message(peer, message);
@@ -196,8 +210,10 @@ void EpochSearch::send_join() {
     for (const std::size_t distance : {std::size_t{1}, node_count - 1})
       targets.insert((config_.id + distance) % node_count);
   }
-  if (config_.is_restart || search_time > config_.failure_timeout / 2)
+  const bool may_miss_coordinator = !is_added_by_launcher(node_) || refusing_nodes_.contains(coordinator_id_);
+  if ((config_.is_restart && may_miss_coordinator) || search_time > config_.failure_timeout / 2)
     targets.insert(node_.generate_random_number() % node_count);
+  if (node_.get_time() < ack_expiry_time_) targets = {coordinator_id_};
   targets.erase(config_.id);
   node_.peers.send({targets.begin(), targets.end()}, join);
 }

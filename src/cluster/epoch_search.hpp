@@ -82,6 +82,7 @@ class EpochSearch {
   std::optional<SuccessionRequest> promised_request_;  ///< Set if the last promise was made in a Succession.
   std::optional<std::uint64_t> promise_version_;       ///< Set while a promise waits for the state file.
   Duration promise_expiry_time_{};                     ///< Until then, other candidates get no answer.
+  Duration ack_expiry_time_{};    ///< Until then, a Join goes only to the coordinator that has sent a JoinAck.
   Duration probe_expiry_time_{};  ///< Until then, a candidate counts on this agent, so it sends no Join.
 };
 

@@ -316,6 +316,10 @@ struct Join {
   bool is_current = false;                 ///< See ProbeResponse.
   std::string overwritten_run_id{};        ///< See Node::get_overwritten_run_id().
 };
+/// The coordinator has received a Join, so the sender need not look for the run on other nodes.
+struct JoinAck {
+  std::uint64_t incarnation = 0;  ///< Of the Join.
+};
 /// Answers the Join of a node whose id belongs to another address, or to none.
 struct JoinRefusal {
   std::string message;
@@ -573,9 +577,9 @@ struct OutcomeRelease {
   bool is_unconfirmed = false;  ///< The nodes that have not acknowledged the outcome are a quorum.
 };
 
-using Message =
-    std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                 SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest, SubtreePromise,
-                 OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest, HostList, PromiseDelay>;
+using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
+                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
+                             SubtreePromise, OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest,
+                             HostList, PromiseDelay, JoinAck>;
 
 }  // namespace reprise::cluster

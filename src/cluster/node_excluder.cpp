@@ -21,6 +21,14 @@ constexpr Duration min_handover_timeout = 3s;
 constexpr Duration first_back_off = 1min;
 constexpr std::uint32_t max_back_off_exponent = 6;
 
+/// If `culprit` has reported the last silent link, the machine at its other end was not at fault.
+void readmit_cut_suspect(const AgentConfig& config, NodeId culprit, RunHistory& history) {
+  if (!history.last_cut || history.last_cut->first != culprit) return;
+  const std::string& host = config.get_node(history.last_cut->second).host;
+  std::erase_if(history.excluded_nodes, [&](NodeId node) { return config.get_node(node).host == host; });
+  history.last_cut.reset();
+}
+
 }  // namespace
 
 void NodeExcluder::handle_acknowledgement() {
@@ -88,6 +96,7 @@ void NodeExcluder::exclude_culprits(const HealthEvidence& evidence, bool is_runn
     const Member& member = *std::ranges::find(member_.get_active_nodes(), culprit.node, &Member::node);
     history.degraded_nodes[culprit.node] = {culprit.kind, culprit.description, member.incarnation};
     node_.log(describe_symptom(culprit.node, culprit.description));
+    if (culprit.kind == Degradation::slow_link) readmit_cut_suspect(node_.config, culprit.node, history);
     // The run waits for a handover as long as a recovery would take to repeat the work from before the fault.
     const Duration now = node_.get_time();
     const Duration timeout = std::max(min_handover_timeout, now - culprit.duration - acknowledgement_time_);

@@ -16,6 +16,7 @@ class NodeExcluder {
   /// Call once in each heartbeat interval, with the state of all active nodes. It may end the epoch.
   void handle_tick(const SubtreeState& total);
 
+  [[nodiscard]] Duration get_acknowledgement_time() const { return acknowledgement_time_; }
   /// Set while an excluded node has a rank.
   [[nodiscard]] std::optional<std::string> find_handover_cause() const;
   /// Whether the spare `node` would delay the run if it got a rank now.

@@ -14,16 +14,24 @@ constexpr double min_capacity_gain = 0.01;
 // The time that a handover loses. See journal/slow-workers.md.
 constexpr Duration fixed_handover_cost = std::chrono::milliseconds(500);
 constexpr Duration handover_cost_per_node = std::chrono::milliseconds(5);
+/// A confirmation and its admissions send two states to all nodes, so in a large run each serves many requests.
+constexpr Duration confirmation_interval_per_node = std::chrono::milliseconds(5);
+/// While so many active nodes are missing, a handover waits so long after the last join for further ones.
+constexpr std::size_t min_awaited_node_count = 8;
+constexpr Duration max_join_gap = std::chrono::seconds(20);
 constexpr std::uint32_t max_unanswered_admission_count = 2;
 constexpr Duration readmission_delay = std::chrono::minutes(1);
 
 }  // namespace
 
 // The remaining run time is unknown, so a handover is due once the missing capacity has cost as much as it would.
-bool is_handover_due(std::size_t active_count, std::size_t added_count, Duration epoch_duration) {
+bool is_handover_due(std::size_t active_count, std::size_t added_count, Duration epoch_duration,
+                     Duration save_duration) {
   const double gain = static_cast<double>(added_count) / static_cast<double>(active_count);
-  return gain >= min_capacity_gain &&
-         gain * epoch_duration >= fixed_handover_cost + static_cast<int>(active_count) * handover_cost_per_node;
+  // A save sends two copies of each tile, and a load receives one.
+  const Duration cost =
+      std::max(fixed_handover_cost + static_cast<int>(active_count) * handover_cost_per_node, save_duration * 3 / 2);
+  return gain >= min_capacity_gain && gain * epoch_duration >= cost;
 }
 
 // A link that drops large packets delivers the Join, but not the EpochStart. Checkpoints wait for each admitted spare
@@ -41,10 +49,19 @@ bool SpareAdmission::has_matching_id(NodeId peer, const Join& join) const {
 }
 
 std::uint64_t SpareAdmission::request_confirmation() {
+  requested_join_count_ = member_.get_state().join_count + 1;
+  start_confirmation();
+  return requested_join_count_;
+}
+
+void SpareAdmission::start_confirmation() {
+  if (requested_join_count_ <= member_.get_state().join_count || node_.get_time() < next_confirmation_time_) return;
   EpochState state = member_.get_state();
-  const std::uint64_t join_count = ++state.join_count;
+  ++state.join_count;
+  const std::size_t node_count = std::max(node_.timeout.get_node_count(), max_small_run_node_count);
+  next_confirmation_time_ =
+      node_.get_time() + static_cast<int>(node_count - max_small_run_node_count) * confirmation_interval_per_node;
   member_.apply_state(std::move(state));
-  return join_count;
 }
 
 bool SpareAdmission::is_confirmed(const PendingJoin& join, const SubtreeProgress& progress) const {
@@ -71,6 +88,8 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
     member_.remove_spare(peer);
     pending_joins_[peer] = {join, request_confirmation()};
   }
+  if (pending_joins_.contains(peer) || (node_.config.has_launcher && !has_matching_id(peer, join)))
+    node_.peers.send(peer, JoinAck{join.incarnation});
 }
 
 // A deposed coordinator does not know the ids that its successor has assigned.
@@ -90,6 +109,7 @@ void SpareAdmission::refuse_unknown_nodes(const SubtreeProgress& progress) {
 // A node with a rolled-back disk has forgotten its promises, and would take a deposed coordinator's state for current.
 // So it is admitted only after a quorum, without it, has confirmed this epoch since its request.
 void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
+  start_confirmation();
   refuse_unknown_nodes(progress);
   std::erase_if(unanswered_admissions_, [this](const auto& entry) {
     const auto child = member_.get_children().find(entry.first);
@@ -106,6 +126,10 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
     record_member(node_.config, spare, join.is_current, join.shared_argument_hash, join.failure_domain, history);
   }
   member_.add_spares(spares, std::move(history));
+  if (member_.get_state().spares.size() > peak_spare_count_) {
+    peak_spare_count_ = member_.get_state().spares.size();
+    peak_time_ = node_.get_time();
+  }
   for (const Member& spare : spares) {
     node_.log(node_.describe(spare.node) + " has joined as a spare");
     pending_joins_.erase(spare.node);
@@ -113,6 +137,15 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
     const std::uint32_t earlier_count = admissions.incarnation == spare.incarnation ? admissions.count : 0;
     admissions = {spare.incarnation, earlier_count + 1, node_.get_time()};
   }
+}
+
+bool SpareAdmission::are_further_joins_expected() const {
+  const EpochState& state = member_.get_state();
+  const std::size_t missing_count =
+      state.history.get_target_active_count(node_.config) -
+      std::min<std::size_t>(member_.get_active_nodes().size(), state.history.get_target_active_count(node_.config));
+  return peak_time_ && node_.get_time() - *peak_time_ < max_join_gap && missing_count >= min_awaited_node_count &&
+         state.spares.size() < missing_count;
 }
 
 void SpareAdmission::update_unfit_nodes() {

@@ -70,6 +70,19 @@ TEST(EpochMember, AChildDeposesItsParentOnlyIfItsSiblingsHearNothingEither) {
   }
 }
 
+TEST(SpareAdmission, ALargeRunConfirmsTheEpochOnceForManyRequests) {
+  run_member(0, [](Node& node, EpochMember& member) {
+    node.timeout.set_node_count(264);
+    SpareAdmission admission(node, member);
+    const std::uint64_t join_count = member.get_state().join_count;
+    for (std::uint64_t incarnation = 1; incarnation <= 10; ++incarnation) admission.handle_join(2, Join{incarnation});
+    EXPECT_EQ(member.get_state().join_count, join_count + 1);
+    node.platform.get_clock().sleep_for(1s);
+    admission.admit_spares({});
+    EXPECT_EQ(member.get_state().join_count, join_count + 2);
+  });
+}
+
 TEST(SpareAdmission, RefusesAnUnknownNodeOnlyAfterAQuorumHasConfirmedTheEpoch) {
   run_member(0, [](Node& node, EpochMember& member) {
     SpareAdmission admission(node, member);

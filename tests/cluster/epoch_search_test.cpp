@@ -67,6 +67,27 @@ TEST(EpochSearch, FollowsANoticeOfItsRunOrWithAnEmptyDiskOneOfItsCommand) {
   EXPECT_FALSE(is_notice_followed(config, "", config.argument_hash));
 }
 
+TEST(EpochSearch, HoldsNoElectionWhileTheCoordinatorAcknowledgesItsJoin) {
+  for (const bool is_acknowledged : {false, true}) {
+    const AgentConfig config = create_search_config();
+    bool has_probe = false;
+    simulation::Simulation simulation(0);
+    const simulation::Process& process = simulation.add_machine("host1").start_process([&](Platform& platform) {
+      ::testing::NiceMock<MockHost> host;
+      Node node(platform, config, host);
+      EpochSearch search(node);
+      while (node.get_time() < 3 * config.failure_timeout) {
+        if (is_acknowledged) search.handle_message(0, JoinAck{node.incarnation});
+        search.process_events();
+        const auto delivery = node.peers.receive(100ms);
+        has_probe |= delivery && delivery->message && std::holds_alternative<Probe>(*delivery->message);
+      }
+    });
+    ASSERT_TRUE(simulation.run_until([&] { return !process.is_running(); }, 1min));
+    EXPECT_NE(has_probe, is_acknowledged);
+  }
+}
+
 TEST(EpochSearch, PromisesEachEpochOnlyOnce) {
   const AgentConfig config = create_search_config();
   std::vector<bool> answers;
