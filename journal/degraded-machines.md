@@ -59,13 +59,37 @@ Single runs of the cases, on a machine with a load average of 60 to 130, so the 
 
 **Tests.** `Culprits`, `LinkHistory`, and the simulator's schedule `degraded`. The simulator has no hung mounts.
 
+## Second pass
+
+| Problem | Cause | Change | Result |
+| --- | --- | --- | --- |
+| `gray-throttled-machine-keeps-rank` passed by chance | A test of 3 ms fitted into the 30 ms in which the machine ran. Three suspensions were seen only if SIGCONT reached the agent first | The echoes are 25 ms apart, and a pause that ends 0.1 s late counts | Excluded after about 10 s |
+| `gray-flapping-link-slows-run` failed in one run, and 19 of about 90 simulated flapping links were never blamed | Four fast tests erased a partner's slow ones. After an outage, only the last heartbeat's round trip was measured, so no test began | Slow tests count for 15 s. The next partner is the one with the oldest slow test, which replaces the random order. A gap of two heartbeats starts tests | Excluded after about 11 s |
+| Seed 936 excluded a healthy node | The flapping link first ended the epoch as a cut, whose other end was blamed | The verdict on the reporter ends that exclusion | |
+| A resume with all voters took 13.7 s | It waited a failure timeout for removed nodes | No wait if the voters are a quorum without any one disk | 3.7 s |
+| The estimate of a handover ignored the state | | At least 1.5 times the measured save | The stall itself remains |
+
+A threshold of 0.8 s for a slow disk, which would catch 20 operations/s, was tried and undone. The other nodes repeat their writes a heartbeat later than the suspect, so one stall of 1.7 s of a shared
+disk could blame a node. In the simulator, two disks with an fsync of 0.5 s stay in the run, and checkpoints take under 20 s.
+
+**A test was wrong.** The schedule `degraded` counted its limits from the fault. In the seeds 230, 236 and 599, the next checkpoint began over 30 s later, because the workload has few fragment boundaries.
+A slow disk now has its 55 s from the start of a snapshot, and a checkpoint has 20 s from the end of its snapshot, instead of 25 or 30 s in all. The wait for a snapshot has 90 s.
+
+### Why a handover still stalls
+
+`gray-handover-stalls-run` stalls for 16.5 s. Each node sends 21 MB at 2.5 MB/s, and a new rank then loads 8 MB.
+
+- **Running during the save** gains nothing, since the next epoch repeats that work.
+- **Loading before the old ranks stop** gains nothing, since all tiles change in each step.
+- **A checkpoint with only the own copy,** which the next epoch replicates, would leave the load: 3.4 s at best. But a program treats the checkpoint that it resumes from as acknowledged: for printed lines, the copies
+  of outputs, and histories. A failure before the replication would have to go back behind it. That needs a design and a tester, so it was not begun.
+
 ## Next
 
 1. Nothing here has run on separate machines. The thresholds of the link test assume round trips below 8 ms.
-2. Confirming a slow link took up to 20 s on a loaded machine, where one of four runs of `gray-slow-link-stalls-run` missed its 30 s. Concurrent tests with the three partners would be faster.
-   A machine whose tasks are 100 times slower looks like an uneven load, and is left to the balancer, whose windows count samples instead of time.
-   A handover still stalls the run for a whole save and load, and its estimate ignores the size of the state. The new ranks should load before the old ones stop.
+2. The handover above.
 3. A start that never ends for another reason than a file system has no deadline, since it looks like a long set-up. The other ranks' start times would be the comparison.
-4. `excluded_nodes`, for single links and full disks, and `Coordinator::choose_suspect` should become kinds of `Degradation`. The first still expires after 5 minutes without a test.
+4. The older special cases stay, because the link test does not cover them. `excluded_nodes` handles one cut link, which passes the tests with the other partners, and local runs. `Coordinator::choose_suspect`
+   handles a coordinator whose epochs end before a verdict. As kinds of `Degradation`, they would at least get a test before their return.
 5. An idle spare with a slow link is found only once it has a rank. A test before the promotion would save that restart.
 6. Ranks 1 and 2 still depose a coordinator that only they cannot hear, because they start the succession themselves.

@@ -11,9 +11,14 @@ namespace reprise::simulation {
 namespace {
 
 using namespace std::chrono_literals;
+using Stage = SimulatedCluster::Stage;
 
 /// Shorter than the first back-off and the time before it.
 constexpr Duration observation_time = 55s;
+/// A snapshot waits for a fragment boundary and the tasks before it. That takes 40 s in some workloads without a fault.
+constexpr Duration snapshot_timeout = 90s;
+/// From the end of the snapshot to the acknowledgement.
+constexpr Duration checkpoint_timeout = 20s;
 
 class DegradationInjector {
  public:
@@ -21,9 +26,15 @@ class DegradationInjector {
       : simulation_(simulation), random_(random), cluster_(cluster) {}
 
   void inject_random_degradation() {
-    constexpr std::array faults{&DegradationInjector::degrade_one_link,  &DegradationInjector::degrade_one_disk,
-                                &DegradationInjector::degrade_all_links, &DegradationInjector::degrade_all_disks,
-                                &DegradationInjector::cut_groups,        &DegradationInjector::stall_machines};
+    constexpr std::array faults{&DegradationInjector::degrade_one_link,
+                                &DegradationInjector::degrade_one_disk,
+                                &DegradationInjector::degrade_all_links,
+                                &DegradationInjector::degrade_all_disks,
+                                &DegradationInjector::cut_groups,
+                                &DegradationInjector::stall_machines,
+                                &DegradationInjector::flap_one_link,
+                                &DegradationInjector::throttle_one_machine,
+                                &DegradationInjector::degrade_adjacent_disks};
     (this->*faults[random_.draw_integer(faults.size())])();
     simulation_.get_network().restore_links();
     simulation_.get_network().unblock_links();
@@ -39,20 +50,46 @@ class DegradationInjector {
     return std::ranges::count(cluster_.get_status().active_nodes, node) != 0;
   }
 
+  void cut_link(NodeId first, NodeId second) {
+    simulation_.get_network().block_link(get_host(first), get_host(second));
+    simulation_.get_network().block_link(get_host(second), get_host(first));
+  }
+
   bool wait_until(const std::function<bool()>& is_done, Duration timeout) {
     return simulation_.run_until([&] { return cluster_.get_outcome() || is_done(); }, timeout);
   }
 
-  void expect_checkpoint(Duration timeout) {
-    const std::uint64_t position = cluster_.get_status().last_acknowledged_position;
-    if (!wait_until([&] { return cluster_.get_status().last_acknowledged_position > position; }, timeout))
-      throw std::runtime_error(fmt::format("liveness: no checkpoint was acknowledged for {} s", timeout / 1s));
+  /// Returns early if `is_done`.
+  void wait_for_snapshot(Stage stage, const std::function<bool()>& is_done) {
+    const std::uint64_t count = cluster_.get_stage_count(stage);
+    if (!wait_until([&] { return cluster_.get_stage_count(stage) > count || is_done(); }, snapshot_timeout))
+      throw std::runtime_error(fmt::format("liveness: no snapshot was taken for {} s", snapshot_timeout / 1s));
   }
 
-  void expect_replacement(NodeId culprit) {
-    if (!wait_until([&] { return !has_rank(culprit); }, observation_time))
+  void expect_checkpoint() {
+    const std::uint64_t count = cluster_.get_stage_count(Stage::acknowledgement);
+    const auto is_acknowledged = [&] { return cluster_.get_stage_count(Stage::acknowledgement) > count; };
+    wait_for_snapshot(Stage::snapshot_end, is_acknowledged);
+    if (!wait_until(is_acknowledged, checkpoint_timeout))
+      throw std::runtime_error(fmt::format("liveness: a checkpoint has taken over {} s", checkpoint_timeout / 1s));
+  }
+
+  /// Calls `set_fault` with true at the start of each `period`, and with false after `duration`, while `culprit` has a
+  /// rank.
+  void repeat_fault(NodeId culprit, Duration duration, Duration period, const std::function<void(bool)>& set_fault) {
+    for (Duration time{0}; time < observation_time && has_rank(culprit) && !cluster_.get_outcome(); time += period) {
+      set_fault(true);
+      simulation_.run_for(duration);
+      set_fault(false);
+      simulation_.run_for(period - duration);
+    }
+    expect_replacement(culprit, 0s);
+  }
+
+  void expect_replacement(NodeId culprit, Duration timeout = observation_time) {
+    if (!wait_until([&] { return !has_rank(culprit); }, timeout))
       throw std::runtime_error(fmt::format("liveness: the degraded node {} has kept its rank", culprit));
-    expect_checkpoint(30s);
+    expect_checkpoint();
     for (const NodeId node : active_nodes_) {
       if (node != culprit && !has_rank(node) && !cluster_.get_outcome())
         throw std::runtime_error(fmt::format("the healthy node {} has lost its rank", node));
@@ -77,7 +114,33 @@ class DegradationInjector {
     const NodeId node = draw_active_node();
     cluster_.log(fmt::format("FAULT: the disk of node {} is slow", node));
     get_disk(node).set_sync_delay(random_.draw_duration(4s, 6s));
+    wait_for_snapshot(Stage::snapshot_start, [&] { return !has_rank(node); });  // Until then, the disk delays nothing.
     expect_replacement(node);
+  }
+
+  /// An fsync takes so long at 20 operations/s.
+  void degrade_adjacent_disks() {
+    const NodeId node = random_.draw_integer(cluster_.get_node_count() - 1);
+    cluster_.log(fmt::format("FAULT: the disks of the nodes {} and {} are slow", node, node + 1));
+    for (const NodeId other : {node, node + 1}) get_disk(other).set_sync_delay(500ms);
+    for (int count = 0; count < 3; ++count) expect_checkpoint();
+  }
+
+  void flap_one_link() {
+    const NodeId node = draw_active_node();
+    cluster_.log(fmt::format("FAULT: the link of node {} flaps", node));
+    repeat_fault(node, 1400ms, random_.draw_duration(2s, 2600ms), [&](bool is_down) {
+      if (!is_down) return simulation_.get_network().unblock_links();
+      for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
+        if (other != node) cut_link(node, other);
+      }
+    });
+  }
+
+  void throttle_one_machine() {
+    const NodeId node = draw_active_node();
+    cluster_.log(fmt::format("FAULT: {} runs for a tenth of the time", get_host(node)));
+    repeat_fault(node, 270ms, 300ms, [&](bool is_paused) { cluster_.get_machine(node).set_paused(is_paused); });
   }
 
   void degrade_all_links() {
@@ -93,7 +156,7 @@ class DegradationInjector {
     for (NodeId other = 0; other < cluster_.get_node_count(); ++other) get_disk(other).set_sync_delay(2500ms);
     expect_no_exclusion(30s);
     if (Process* program = cluster_.get_node(node).program) program->kill();
-    if (!cluster_.wait_for_stage(SimulatedCluster::Stage::recovery, 1min) && !cluster_.get_outcome())
+    if (!cluster_.wait_for_stage(Stage::recovery, 1min) && !cluster_.get_outcome())
       throw std::runtime_error("liveness: no epoch has formed on slow disks");
   }
 
@@ -104,14 +167,11 @@ class DegradationInjector {
     const std::span second_group = std::span(active_nodes_).subspan(1 + size, size);
     cluster_.log(fmt::format("FAULT: the nodes {} cannot reach {}", first_group, second_group));
     for (const NodeId first : first_group) {
-      for (const NodeId second : second_group) {
-        simulation_.get_network().block_link(get_host(first), get_host(second));
-        simulation_.get_network().block_link(get_host(second), get_host(first));
-      }
+      for (const NodeId second : second_group) cut_link(first, second);
     }
     const std::uint64_t epoch = cluster_.get_status().epoch;
     wait_until([] { return false; }, 30s);
-    expect_checkpoint(25s);
+    expect_checkpoint();
     if (const std::uint64_t count = cluster_.get_status().epoch - epoch; count > 2)
       throw std::runtime_error(fmt::format("a cut between two groups has cost {} epochs", count));
   }
@@ -136,7 +196,7 @@ class DegradationInjector {
 }  // namespace
 
 bool inject_degradation(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
-  if (!cluster.wait_for_stage(SimulatedCluster::Stage::acknowledgement, 2min)) return false;
+  if (!cluster.wait_for_stage(Stage::acknowledgement, 2min)) return false;
   simulation.run_for(random.draw_duration(1s, 5s));
   DegradationInjector(simulation, random, cluster).inject_random_degradation();
   return true;

@@ -229,6 +229,14 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
       ++cluster.stage_counts_[Stage::handover];
     if (const auto* failure = std::get_if<ProgramFailure>(message))
       cluster.log(fmt::format("a program on node {} fails: {}", node, failure->message));
+    if (std::get_if<CheckpointStart>(message) != nullptr) {
+      cluster.log(fmt::format("node {} starts its snapshot", node));
+      ++cluster.stage_counts_[Stage::snapshot_start];
+    }
+    if (std::get_if<SnapshotEnd>(message) != nullptr) {
+      cluster.log(fmt::format("node {} ends its snapshot", node));
+      ++cluster.stage_counts_[Stage::snapshot_end];
+    }
     if (const auto* request = std::get_if<CommitRequest>(message)) {
       cluster.log(fmt::format("node {} requests a commit at position {}", node,
                               decode_commit_record(request->record)->id.position));

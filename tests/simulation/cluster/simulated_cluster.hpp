@@ -20,8 +20,10 @@ class SimulatedCluster {
     acknowledgement,
     program_exit,
     metadata_store_member_start,
-    promotion,  ///< Of a standby.
-    handover,   ///< An active node stands by.
+    snapshot_start,
+    snapshot_end,  ///< The tasks before the checkpoint have finished on all nodes.
+    promotion,     ///< Of a standby.
+    handover,      ///< An active node stands by.
     migration_proposal,
     publication,  ///< On the shared file system.
     recovery      ///< An epoch starts after a failure.
