@@ -7,6 +7,7 @@
 
 #include "checkpoint/stored_state.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "cli/recorded_membership.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/printed_lines.hpp"
 
@@ -159,7 +160,12 @@ void apply_job_progress(const JobProgress& progress, std::size_t node_count, Run
     options.resume_name.clear();
     options.resumed_run_id = progress.run_id;
   }
-  if (options.is_resume) return;
+  if (options.is_resume) {
+    // The checkpoint may be on other hosts than those of this command.
+    options.may_start_over &=
+        read_recorded_membership(options.run_directory).value_or(RecordedMembership{}).task_count == 0;
+    return;
+  }
   // An --overwrite that has reached only a minority is repeated.
   const bool has_started = 2 * progress.started_nodes.size() > node_count ||
                            (!progress.has_other_state &&

@@ -99,9 +99,14 @@ class Collector {
     fs::current_path(base_directory);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
+    // An extension resumes before the call that has finished the run, and may change an output at that position.
+    const bool is_after_finish = record_->id.kind == CheckpointKind::after_finish;
+    CollectedFiles collected(run_directory_, run_id_, record_->id.position - (is_after_finish ? 1 : 0));
+    // A success under another output location releases copies too, and so does a collection on another machine.
+    const bool has_released_records = are_outputs_local_ && released_.epoch <= collected.get_history_epoch();
     HistoryCollector histories(std::bind_front(&Collector::read_blocks, this), call_concurrently,
                                get_backup_directory(), machines_[0].has_rank_zero,
-                               are_outputs_local_ && released_.epoch != 0);
+                               has_released_records && released_.epoch != 0);
     std::map<std::string, Path> first_paths;  // Of the links.
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
@@ -129,9 +134,13 @@ class Collector {
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
-    restore_outputs(stores, files, first_paths);
+    restore_outputs(stores, files, first_paths, collected);
     histories.add_final_changes(read_final_changes(machines_));
     byte_count_ += histories.restore_histories(creation_notes_.get());
+    if (has_released_records && !machines_[0].has_rank_zero) {
+      collected.set_history_epoch(record_->epoch);
+      collected.save_list();
+    }
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
                byte_count_.load(), record_->id.task_count);
     fs::current_path(working_directory_);
@@ -153,10 +162,7 @@ class Collector {
 
   /// Erases the `stores` and `files` that an earlier collection has restored for good.
   void restore_outputs(std::vector<OutputRecord>& stores, std::vector<OutputRecord>& files,
-                       const std::map<std::string, Path>& first_paths) {
-    // An extension resumes before the call that has finished the run, and may change an output at that position.
-    const bool is_after_finish = record_->id.kind == CheckpointKind::after_finish;
-    CollectedFiles collected(run_directory_, run_id_, record_->id.position - (is_after_finish ? 1 : 0));
+                       const std::map<std::string, Path>& first_paths, CollectedFiles& collected) {
     if (!collected.is_empty() && !machines_[0].has_rank_zero)
       collected.apply_changes(read_final_changes(machines_), files, get_backup_directory());
     if (!machines_[0].has_rank_zero && !list_node_directories(run_directory_).empty())

@@ -35,7 +35,9 @@ CollectedFiles::CollectedFiles(const Path& run_directory, std::string run_id, st
       checkpoint_position_(checkpoint_position) {
   try {
     const nlohmann::json document = decode_message_pack(read_file(disk_, list_path_));
-    if (document.at("run_id") == run_id_) files_ = document.at("files").get<Files>();
+    if (document.at("run_id") != run_id_) return;
+    files_ = document.at("files").get<Files>();
+    history_epoch_ = document.value("history_epoch", std::uint64_t{0});
   } catch (const std::exception&) {  // Without an intact list, all files are restored and none is removed.
   }
 }
@@ -137,10 +139,12 @@ void CollectedFiles::add_output(const OutputRecord& record, const Path& first_pa
 }
 
 void CollectedFiles::save_list() const try {
-  if (files_.empty()) return disk_.remove(list_path_);
+  if (files_.empty() && history_epoch_ == 0) return disk_.remove(list_path_);
   create_directories(disk_, list_path_.parent_path());
-  write_file_atomically(disk_, list_path_, encode_message_pack({{"run_id", run_id_}, {"files", files_}}),
-                        OpenMode::replace_private);
+  write_file_atomically(
+      disk_, list_path_,
+      encode_message_pack({{"run_id", run_id_}, {"files", files_}, {"history_epoch", history_epoch_}}),
+      OpenMode::replace_private);
 } catch (const std::system_error&) {  // On a full disk, the copies must still be released.
 }
 

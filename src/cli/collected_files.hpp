@@ -39,6 +39,9 @@ class CollectedFiles {
                      std::span<const storage::OutputRecord> restored_files, const Path& backup_directory);
   /// `record.path` holds the file or store that a launch has written to `first_path`.
   void add_output(const storage::OutputRecord& record, const Path& first_path, bool is_restored_once);
+  /// The epoch up to which this machine has collected all records of the histories, or 0.
+  [[nodiscard]] std::uint64_t get_history_epoch() const { return history_epoch_; }
+  void set_history_epoch(std::uint64_t epoch) { history_epoch_ = epoch; }
   void save_list() const;
 
  private:
@@ -53,6 +56,7 @@ class CollectedFiles {
   std::string run_id_;
   std::uint64_t checkpoint_position_;
   Files files_;
+  std::uint64_t history_epoch_ = 0;
 };
 
 }  // namespace reprise::cli

@@ -6,6 +6,8 @@
 
 #include "cli/checkpoint_commands.hpp"
 #include "data/ghost_layout.hpp"
+#include "history/history_store.hpp"
+#include "reprise/error.hpp"
 #include "reprise/saved_checkpoint.hpp"
 #include "runtime/cell_mask.hpp"
 #include "zarr/zarr_format.hpp"
@@ -58,9 +60,22 @@ std::vector<std::size_t> get_shape(const SavedField& field) {
   return shape;
 }
 
+/// An export replaces a store at `path`, but no checkpoint can restore the records of a history.
+void check_export_path(const std::string& path) {
+  bool is_history = false;
+  try {
+    is_history = history::HistoryStore(get_system_disk(), path).exists();
+  } catch (const Error&) {              // It is another kind of store.
+  } catch (const std::system_error&) {  // write_store() reports that.
+  }
+  if (is_history)
+    throw Error(fmt::format("cannot export to '{}': it is a history of append_fields; choose another path", path));
+}
+
 }  // namespace
 
 void export_checkpoint(const std::string& run_directory, const std::string& name, const std::string& path) {
+  check_export_path(path);
   const SavedCheckpoint checkpoint(run_directory, name);
   const std::vector<SavedField>& fields = checkpoint.get_fields();
   zarr::Store store;

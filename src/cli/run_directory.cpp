@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -57,12 +58,29 @@ std::vector<Path> list_shared_files(const Path& shared_directory) {
   throw std::invalid_argument(path.string() + " exists and does not belong to a run; use another directory");
 }
 
+/// Throws if `path` is or contains a directory of another user whose entries this process cannot remove.
+void check_deletion_rights(const Path& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+  if (status.st_uid != geteuid() && access(path.c_str(), R_OK | W_OK | X_OK) != 0 && errno == EACCES) {
+    throw std::invalid_argument(fmt::format(
+        "--overwrite cannot delete {}, which belongs to another user; use another run directory", path.string()));
+  }
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    if (entry->is_directory(error)) check_deletion_rights(*entry);
+  }
+}
+
 /// Throws unless the options allow `directory` to hold `run_files`.
 void check_run_files(const RunOptions& options, const Path& directory, const std::vector<Path>& run_files) {
   if (run_files.empty() || options.is_resume) return;
   if (!exists(directory / lock_file_name) && list_node_directories(directory).empty())
     throw_foreign_file_error(run_files.front());
-  if (options.is_overwrite) return;
+  if (options.is_overwrite) {
+    std::ranges::for_each(run_files, check_deletion_rights);
+    return;
+  }
   if (is_directory_locked(directory, false)) lock_directory(directory);
   throw_earlier_run_error(directory);
 }
@@ -119,6 +137,22 @@ Path get_journal_parent_directory(const RunOptions& options) {
   return weakly_canonical(absolute(directory)) / files::journal_directory_name;
 }
 
+/// Throws if the journal in `directory` is another user's, or a copy by such a user, which has none of its files.
+void check_journal_files(const Path& directory) {
+  const auto lacks_files = [&] {
+    std::error_code error;
+    return fs::is_empty(directory, error) || error == std::errc::permission_denied;
+  };
+  if (!lacks_files()) return;
+  get_system_clock().sleep_for(std::chrono::seconds(1));  // Another node may be creating it.
+  if (!lacks_files()) return;
+  throw std::invalid_argument(fmt::format(
+      "cannot resume: {} is empty or unreadable, as in another user's case or a copy of it, and had the earlier "
+      "versions of the run's files. Copy the case after its owner has run chmod -R g+rX on it, or pass "
+      "--accept-changed-program to continue with the present files",
+      directory.string()));
+}
+
 /// Throws if the outputs are a copy from before the checkpoint that `options` select. `ids` are local nodes.
 void check_output_directories(const RunOptions& options, const std::vector<NodeId>& ids) {
   if (options.is_changed_program_accepted) return;
@@ -133,6 +167,7 @@ void check_output_directories(const RunOptions& options, const std::vector<NodeI
     if (!record) return;
     const CheckpointId id = list_checkpoints(*record).at(find_checkpoint(*record, options.resume_name));
     const files::VersionJournal journal(get_journal_parent_directory(options), state.run.run_id, working_directory, {});
+    check_journal_files(journal.find_output_directory().parent_path());
     path = files::find_omitted_output(journal, working_directory, {id.position, id.origin_epoch});
   } catch (const std::runtime_error&) {  // The agents see all disks, and report a conflict or an unknown name.
   }
@@ -305,6 +340,7 @@ std::vector<DirectoryLock> prepare_node_directory(const RunOptions& options, Nod
   check_network_mount(options.checkpoint_directory);
   const Path directory = get_node_directory(options.run_directory, id);
   if (options.is_overwrite && exists(directory) && !is_node_directory(directory)) throw_foreign_file_error(directory);
+  if (options.is_overwrite) check_deletion_rights(directory);
   if (!options.is_overwrite && !options.checkpoint_directory.empty()) check_shared_directory_mounted(options, id);
   std::vector<DirectoryLock> locks;
   remove_abandoned_locks({options.run_directory, options.checkpoint_directory, directory}, true);
