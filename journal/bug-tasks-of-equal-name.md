@@ -4,21 +4,20 @@
 other argument mixed the two runs, with status 0.
 
 **Cause.** The digest has the hash of a task's name, which the compiler derives. It is equal for such lambdas, and for functions of
-one name in the unnamed namespaces of two files.
+one name in the unnamed namespaces of two files. Two Python definitions of one qualified name are equal too.
 
-**Fix.** At the first launch of a task of the program, the checkpoint's identity records the offset of its code in the executable or library.
-That reuses the record of a Python task's defaults. A resume that launches a task of that name with another offset before the checkpoint, or before the recorded first launch, is refused.
-The offsets are stable, because changed code is refused or accepted as a whole.
+**Fix.** A second digest covers a key for each launch: the offset of a C++ task's code in its file, or the line of a Python task. Checkpoints and loop marks
+save it, and a resume compares it unless it accepts a changed program. Nodes and recoveries do not compare it, so it can cause no false divergence.
 
 | Rejected | Why |
 | --- | --- |
 | A unique name in the digest | No stored run with a lambda would resume. `typeid` also needs RTTI, and is equal across unnamed namespaces |
+| The ordinal among the tasks of one name, in the digest | A jump of the loop skips first launches, so nodes would number them differently |
 | Refusing a second task of one name | Such programs are valid, and work today |
+| Comparing only the first launch of each task | It was the first fix. Testers got past it with two `static` functions, with another order, and with a later choice |
 
-**What remains.** My first version looked only at names with `lambda` or `anonymous`, and only at the set of offsets. A tester of the fix got past it with two
-`static` functions, and with two lambdas in the other order. A resume that first launches equally named tasks at the same positions, and later chooses differently between them, is still accepted, and so is one from a checkpoint of 0.7.0.
-A second digest over the offsets would find the first, at the price of one more hash for each launch. It was not built.
+**What remains.** A checkpoint of 0.7.0 has no such digest.
 
-**Cost.** One look-up in a hash set for each launch that is not replayed, on node 0 and in a fast-forward.
+**Cost.** One look-up in a hash map for each launch that is not replayed, and one multiplication and addition for each fragment. A replayed launch does nothing more.
 
-**Test.** `Bugs.dataflow-resume-accepts-other-task-of-equal-name` and `Bugs.engine-resume-accepts-*`. `Bugs.engine-resume-accepts-later-choice-of-lambda` shows what remains.
+**Test.** `Bugs.dataflow-resume-accepts-other-task-of-equal-name`, `Bugs.engine-resume-accepts-*` and `Bugs.leads-resume-accepts-python-task-of-equal-name`.

@@ -9,6 +9,9 @@
 /// and throws reprise::Error.
 extern "C" void reprise_declare_bound_values(const char* task_name, const char* values, std::size_t size);
 
+/// Calls TaskCodeKeys::set_key().
+extern "C" void reprise_declare_task_code(const char* task_name, const void* user_data, std::uint64_t key);
+
 /// Calls ProgramIdentity::check_skipped_bound_values(). A refusal has the same effect.
 extern "C" void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& list_values);
 

@@ -148,6 +148,10 @@ void reprise_declare_bound_values(const char* task_name, const char* values, std
   });
 }
 
+void reprise_declare_task_code(const char* task_name, const void* user_data, std::uint64_t key) {
+  get_binding_state().frontend.registry.task_code_keys.set_key(reprise::detail::hash_name(task_name), user_data, key);
+}
+
 void reprise_check_skipped_bound_values(const reprise::BoundValues::ListValues& list_values) {
   reprise::detail::Frontend& frontend = get_binding_state().frontend;
   if (!frontend.context.identity) return;

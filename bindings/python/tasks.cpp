@@ -45,16 +45,17 @@ std::optional<Privilege> find_privilege(Parameter kind) {
 
 bool takes_argument(Parameter kind) { return kind != Parameter::point_index && kind != Parameter::splittable; }
 
-/// What the functions with one name and signature share. A `def` in a loop creates a new function each time.
+/// What the functions with one name, line and signature share. A `def` in a loop creates a new function each time.
 struct Task {
   std::string name;
   std::vector<Parameter> parameters;
   const ValueType* result_type = nullptr;
   bool is_result_list = false;
   std::optional<std::pair<std::uint32_t, std::uint32_t>> radius{};
+  std::uint64_t line = 0;        ///< Of its definition, or 0 for inline code.
   mutable bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
 
-  [[nodiscard]] auto get_key() const { return std::tie(name, parameters, result_type, is_result_list, radius); }
+  [[nodiscard]] auto get_key() const { return std::tie(name, parameters, result_type, is_result_list, radius, line); }
   bool operator<(const Task& other) const { return get_key() < other.get_key(); }
 };
 
@@ -94,7 +95,14 @@ const Task& get_task(py::handle function) {
   if (const auto values = signature.attr("bound_values").cast<std::string>(); !values.empty())
     call_runtime(
         [&](Runtime&, CallSite) { reprise_declare_bound_values(task.name.c_str(), values.data(), values.size()); });
-  const Task& stored_task = *tasks.insert(std::move(task)).first;
+  task.line = signature.attr("line").cast<std::uint64_t>();
+  const auto [entry, is_new] = tasks.insert(std::move(task));
+  const Task& stored_task = *entry;
+  if (is_new) {
+    call_runtime([&](Runtime&, CallSite) {
+      reprise_declare_task_code(stored_task.name.c_str(), &stored_task, stored_task.line);
+    });
+  }
   if (PyType_SUPPORTS_WEAKREFS(Py_TYPE(key)) != 0) {
     const py::cpp_function remove_entry([key](py::handle) { known_functions.extract(key); });
     known_functions[key] = {&stored_task, py::weakref(function, remove_entry)};

@@ -86,13 +86,18 @@ struct LaunchTotals {
   /// stream therefore does not depend on where it was cut.
   std::uint64_t digest = 0;
   std::uint64_t digest_factor = 1;
+  std::uint64_t code_digest = 0;  ///< As `digest`, of the TaskCodeKeys.
 
-  void add_launch(LaunchView launch, std::uint64_t token) {
+  /// Returns the token of `launch`.
+  std::uint64_t add_launch(const Registry& registry, LaunchView launch) {
+    const std::uint64_t token = compute_token(registry, launch);
     constexpr std::uint64_t base = 0x9fb21c651e98df25;
     position_count += launch.get_position_count();
     if (!launch.get_task().is_internal) task_count += launch.get_point_count();
     digest = digest * base + token;
+    code_digest = code_digest * base + detail::mix_hash(0, registry.task_code_keys.get_key(launch.get_task()));
     digest_factor *= base;
+    return token;
   }
 };
 

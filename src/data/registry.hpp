@@ -13,6 +13,7 @@
 #include "data/grid_region.hpp"
 #include "data/index_set.hpp"
 #include "data/intern_table.hpp"
+#include "data/task_code.hpp"
 #include "reprise/detail/issue_state.hpp"
 
 namespace reprise {
@@ -185,6 +186,8 @@ class Registry {
   /// Frees all destroyed entries, so that which later keys are equal, and when they are collected, depends only on the
   /// live ones. No launch may be recorded or unreleased.
   void forget_destroyed_entries();
+
+  TaskCodeKeys task_code_keys;
 
  private:
   [[nodiscard]] std::size_t get_copy_weight(const IndexSet& indices) const;

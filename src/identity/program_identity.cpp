@@ -95,16 +95,6 @@ void BoundValues::add_values(const std::string& task_name, std::string_view valu
                     position);
 }
 
-bool BoundValues::replaces_function(const std::string& task_name, std::string_view values,
-                                    std::uint64_t position) const {
-  const auto task = resumed_positions_.find(task_name);
-  if (task == resumed_positions_.end()) return false;
-  auto entry = task->second.find(hash_values(values));
-  if (entry != task->second.end() && task->second.size() == 1) return false;
-  if (entry == task->second.end()) entry = task->second.find(omitted_values_hash);
-  return position < (entry != task->second.end() ? entry->second : resumed_position_);
-}
-
 void BoundValues::check_skipped_values(const ListValues& list_values) const {
   for (const auto& [task_name, positions] : resumed_positions_) {
     if (positions.contains(omitted_values_hash)) continue;
@@ -202,14 +192,6 @@ void ProgramIdentity::check_skipped_bound_values(const BoundValues::ListValues& 
   const BoundValues bound_values = bound_values_;
   lock.unlock();  // list_values waits for the GIL, whose holder may load a library.
   bound_values.check_skipped_values(list_values);
-}
-
-bool ProgramIdentity::add_task_code(const std::string& task_name, std::ptrdiff_t code_offset, std::uint64_t position) {
-  const std::scoped_lock lock(mutex_);
-  const std::string values = std::to_string(code_offset);
-  if (bound_values_.replaces_function(task_name, values, position)) return false;
-  bound_values_.add_values(task_name, values, position);
-  return true;
 }
 
 void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id,

@@ -44,10 +44,6 @@ class BoundValues {
   /// Records a function that is first launched at `position`. Throws Error if that precedes a resumed checkpoint,
   /// which has only other values for `task_name`.
   void add_values(const std::string& task_name, std::string_view values, std::uint64_t position);
-  /// Whether a resumed checkpoint has a function of that name with other values, and none with `values` up to
-  /// `position`.
-  [[nodiscard]] bool replaces_function(const std::string& task_name, std::string_view values,
-                                       std::uint64_t position) const;
   /// Call after a jump over launches. Throws Error if a task has new values in place of ones of a resumed checkpoint.
   void check_skipped_values(const ListValues& list_values) const;
   /// Removes the components of ComponentKind::bound_values from those of a checkpoint at `position`.
@@ -82,6 +78,7 @@ class ProgramIdentity {
       : options_(std::move(options)), initial_components_(initial_components), known_(std::move(initial_components)) {}
 
   [[nodiscard]] std::uint64_t get_invocation_id() const { return options_.invocation_id; }
+  [[nodiscard]] bool is_changed_program_accepted() const { return options_.is_changed_program_accepted; }
   [[nodiscard]] const ComponentHashes& get_initial_components() const { return initial_components_; }
   [[nodiscard]] ComponentHashes get_known_components();
 
@@ -96,8 +93,6 @@ class ProgramIdentity {
   /// These call the methods of BoundValues.
   void add_bound_values(const std::string& task_name, std::string_view values, std::uint64_t position);
   void check_skipped_bound_values(const BoundValues::ListValues& list_values);
-  /// Records the first launch of a compiled task. Returns false if a resumed checkpoint has another one in its place.
-  [[nodiscard]] bool add_task_code(const std::string& task_name, std::ptrdiff_t code_offset, std::uint64_t position);
 
  private:
   void merge_components(const ComponentHashes& components, std::string_view parties);

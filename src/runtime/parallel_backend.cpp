@@ -107,7 +107,7 @@ class ParallelBackend final : public Backend {
     if (resumer_.get_remaining_positions() == 1) return false;  // The checkpoint holds the launch's future.
     resumer_.record_launch(read, site, 0);
     LaunchTotals totals;
-    totals.add_launch(read, compute_token(stream_.registry, read));
+    totals.add_launch(stream_.registry, read);
     stream_.add_launches(totals);
     begin_call(Call::wait, stream_.position - 1);
     const bool is_read = lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {

@@ -40,8 +40,7 @@ class SequentialBackend final : public Backend {
   void end_fragment() override {
     const LaunchView launch(words_.data());
     LaunchTotals totals;
-    const std::uint64_t token = compute_token(stream_.registry, launch);
-    totals.add_launch(launch, token);
+    totals.add_launch(stream_.registry, launch);
     if (!is_fast_forwarding()) {
       if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
       for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);

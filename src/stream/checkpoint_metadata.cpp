@@ -174,6 +174,8 @@ std::string encode_metadata(CheckpointMetadata metadata) {
   document["version_05_end_position"] = metadata.version_05_end_position;
   document["accepts_netcdf_extension"] = metadata.accepts_netcdf_extension;
   document["is_run_of_version_07"] = metadata.is_run_of_version_07;
+  if (metadata.code_digest) document["code_digest"] = *metadata.code_digest;
+  if (metadata.initial_code_digest) document["initial_code_digest"] = *metadata.initial_code_digest;
   if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
     document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
   if (auto& loop = metadata.loop) {
@@ -181,7 +183,8 @@ std::string encode_metadata(CheckpointMetadata metadata) {
                         {"stream", loop->stream},
                         {"bytes", writer.encode_value(std::move(loop->bytes))},
                         {"futures", loop->futures},
-                        {"replicated_positions", loop->replicated_positions}};
+                        {"replicated_positions", loop->replicated_positions},
+                        {"code_digest", loop->code_digest}};
     if (loop->float_environment) document["loop"]["float_environment"] = *loop->float_environment;
     if (loop->declarations) document["loop"]["declarations"] = encode_declarations(*loop->declarations);
   }
@@ -208,6 +211,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
                      loop->at("futures"), loop->at("replicated_positions")};
     if (loop->contains("float_environment"))
       metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
+    metadata.loop->code_digest = loop->value("code_digest", std::uint64_t{0});
     if (loop->contains("declarations")) metadata.loop->declarations = decode_declarations(loop->at("declarations"));
   }
   if (document.contains("measurements")) metadata.measurements = decode_measurements(document.at("measurements"));
@@ -222,6 +226,9 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
       "version_05_end_position", is_after_version_05 ? metadata.upgrade_position : metadata.stream.position);
   metadata.accepts_netcdf_extension = document.value("accepts_netcdf_extension", true);
   metadata.is_run_of_version_07 = document.value("is_run_of_version_07", true);
+  if (document.contains("code_digest")) metadata.code_digest = document.at("code_digest").get<std::uint64_t>();
+  if (document.contains("initial_code_digest"))
+    metadata.initial_code_digest = document.at("initial_code_digest").get<std::uint64_t>();
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =
         metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());

@@ -49,6 +49,7 @@ struct LoopMark {
   std::vector<std::uint64_t> replicated_positions;  ///< Of the live futures that were sent to every node, ascending.
   std::optional<FloatEnvironment> float_environment{};  ///< The program's. Version 1 lacks it.
   files::SkippedDeclarations declarations{};
+  std::uint64_t code_digest = 0;  ///< Stream::code_digest.
 };
 
 /// See LaunchSampler.
@@ -97,6 +98,9 @@ struct CheckpointMetadata {
   std::uint64_t version_05_end_position = 0;  ///< Stream::version_05_end_position.
   bool accepts_netcdf_extension = false;      ///< Stream::accepts_netcdf_extension.
   bool is_run_of_version_07 = false;          ///< Stream::is_run_of_version_07.
+  // Stream::code_digest, and its value at the first register_loop_state. Reprise 0.7.0 has saved neither.
+  std::optional<std::uint64_t> code_digest{};
+  std::optional<std::uint64_t> initial_code_digest{};
   /// Each has a byte for every tile, so the fields of a grid share one.
   std::vector<GridVariant> grid_variants{};
 

@@ -1,6 +1,5 @@
 #include "stream/resumer.hpp"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <fmt/ranges.h>
@@ -50,19 +49,6 @@ void report_non_finite_cells(std::uint64_t task_count, std::string_view entries)
                "run --check-finite from an earlier checkpoint (--resume-from) or from the start to find the task\n",
                cell, task_count);
   }
-}
-
-/// For a task of the program, returns the offset of its code in its file.
-std::optional<std::ptrdiff_t> find_code_offset(const TaskType& task) {
-  if (task.is_internal || task.user_data != nullptr) return std::nullopt;
-  const auto* code = reinterpret_cast<const char*>(task.invoke);
-  Dl_info task_file{};
-  Dl_info runtime_file{};
-  // An upgrade moves the code of Reprise, and is no change of the program.
-  if (dladdr(code, &task_file) == 0 || dladdr(reinterpret_cast<const void*>(&find_code_offset), &runtime_file) == 0 ||
-      task_file.dli_fbase == runtime_file.dli_fbase)
-    return std::nullopt;
-  return code - static_cast<const char*>(task_file.dli_fbase);
 }
 
 [[noreturn]] void refuse_legacy_jump(std::string_view obstacle) {
@@ -119,8 +105,10 @@ void Resumer::load_target(const ResumePoint& point) {
   forcing::verify_used_values();
   // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
   if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&
-      files::has_all_inputs())
+      files::has_all_inputs()) {
     target_->loop.reset();
+    target_->code_digest.reset();  // It may continue that of the mark.
+  }
 }
 
 CheckpointMetadata Resumer::create_metadata() const {
@@ -153,6 +141,8 @@ CheckpointMetadata Resumer::create_metadata() const {
   metadata.version_05_end_position = stream_.version_05_end_position;
   metadata.accepts_netcdf_extension = stream_.accepts_netcdf_extension;
   metadata.is_run_of_version_07 = stream_.is_run_of_version_07;
+  metadata.code_digest = stream_.code_digest;
+  if (loop_) metadata.initial_code_digest = loop_->initial_code_digest;
   metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
   stream_.time_marks.save_marks(metadata.measurements);
   if (metadata.loop) metadata.loop->declarations = loop_->guard->get_declarations().list_skipped_declarations();
@@ -163,18 +153,17 @@ CheckpointMetadata Resumer::create_metadata() const {
 void Resumer::record_launch(LaunchView launch, CallSite site, std::uint64_t offset) {
   if (launch.has_output() && loop_ && !std::exchange(loop_->has_output, true)) check_legacy_jump();
   if (!stream_.context.checkpoints || (!target_ && stream_.context.options.node_index != 0)) return;
-  if (recorded_tasks_.insert(&launch.get_task()).second) record_task_code(launch.get_task(), offset);
   if (const auto evidence =
           launch_sampler_.add_launch(launch, site, stream_.position + offset, stream_.state.argument_digest);
       evidence && target_)
     refuse_changed_program(*evidence, offset);
 }
 
-void Resumer::record_task_code(const TaskType& task, std::uint64_t offset) {
-  const auto code_offset = stream_.context.identity ? find_code_offset(task) : std::nullopt;
-  if (!code_offset) return;
-  if (!stream_.context.identity->add_task_code(std::string(task.name), *code_offset, stream_.position + offset))
-    refuse_changed_program(fmt::format("it launches another task with the name {}", task.name), offset);
+void Resumer::check_code_digest(std::optional<std::uint64_t> expected_digest) const {
+  const ProgramIdentity* identity = stream_.context.identity.get();
+  if (identity == nullptr || is_recovery_ || identity->is_changed_program_accepted()) return;
+  if (expected_digest && expected_digest != stream_.code_digest)
+    refuse_changed_program("it launches another task with the same name, such as another lambda");
 }
 
 void Resumer::record_request(std::uint64_t previous_digest) {
@@ -215,6 +204,7 @@ void Resumer::check_final_target() const {
     refuse_changed_program(stream_.position < target_->stream.position ? "it ends before that position"
                                                                        : digest_evidence);
   }
+  check_code_digest(target_->code_digest);
 }
 
 bool Resumer::is_target_reached() const {
@@ -229,6 +219,7 @@ bool Resumer::is_target_reached() const {
       stream_.token_digest == target_->stream.token_digest && get_stream_state() != target_->stream)
     return false;
   if (get_stream_state() != target_->stream) refuse_changed_program(digest_evidence);
+  check_code_digest(target_->code_digest);
   if (target_kind_ == CheckpointKind::before_request && !can_continue_here())
     refuse_changed_program("it holds a future that the checkpoint lacks");
   return true;
@@ -447,6 +438,8 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   if (++loop_->iteration_count <= 2 && stream_.context.supervisor &&
       stream_.context.supervisor->has_other_output_stream())
     loop_->guard->set_lasting_obstacle("the program has a second stream of standard output");
+  if (state.has_addresses)
+    loop_->guard->set_lasting_obstacle("a structure among the variables has a pointer or a span");
   // Without a mark here, a resume jumps to an earlier one and fast-forwards from there.
   if (stream_.layout.node_index == 0 && state.is_restorable && can_mark_loop()) mark_loop(state);
   return false;
@@ -455,6 +448,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
 void Resumer::start_loop(const detail::LoopState& state) {
   loop_ = {state.site, stream_.registry.get_live_digest(), get_stream_state(),
            state.bytes.substr(0, state.counter_size)};
+  loop_->initial_code_digest = stream_.code_digest;
   loop_->start_time = loop_->previous_mark_time = loop_->mark_time = stream_.get_program_time();
   initial_loop_values_ = state.bytes;
   for (const DynamicFuture& future : state.futures)
@@ -504,6 +498,7 @@ void Resumer::mark_loop(const detail::LoopState& state) {
     stream_.context.checkpoints->discard_log(begin, previous_loop_mark_ ? previous_loop_mark_->stream.log_size : begin);
   }
   loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}, get_float_environment()};
+  loop_mark_->code_digest = stream_.code_digest;
   for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);
   }
@@ -539,8 +534,10 @@ void Resumer::jump_to(const LoopMark& mark, detail::LoopState& state) {
   if (get_stream_state() != mark.first_call)
     refuse_changed_program(
         fmt::format("the digest differs at the first register_loop_state at {}:{}", state.site.file, state.site.line));
+  check_code_digest(target_->initial_code_digest);
 
   stream_.position = mark.stream.position;
+  stream_.code_digest = mark.code_digest;
   stream_.state.argument_digest = mark.stream.argument_digest;
   stream_.token_digest = mark.stream.token_digest;
   stream_.report.task_position = mark.stream.task_count;

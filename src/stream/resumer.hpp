@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <memory>
 #include <optional>
@@ -85,13 +83,14 @@ class Resumer {
     /// Set by a jump to a mark of Reprise 0.4, to files::get_path_call_count().
     std::optional<std::uint64_t> legacy_path_call_count{};
     bool has_output = false;
+    std::uint64_t initial_code_digest = 0;
   };
 
   [[nodiscard]] ResumeReader* get_reader() const;
   [[nodiscard]] StreamState get_stream_state() const;
   [[noreturn]] void refuse_changed_program(std::string_view evidence, std::uint64_t offset = 0) const;
-  /// The digests have only a task's name, which two lambdas or two functions with internal linkage can share.
-  void record_task_code(const TaskType& task, std::uint64_t offset);
+  /// The other digests have only a task's name, which two lambdas or two functions with internal linkage can share.
+  void check_code_digest(std::optional<std::uint64_t> expected_digest) const;
   void load_target(const ResumePoint& point);
   /// Whether a program that makes other calls than the one that saved the checkpoint can continue from it here.
   [[nodiscard]] bool can_continue_here() const;
@@ -113,7 +112,6 @@ class Resumer {
   void jump_to(const LoopMark& mark, detail::LoopState& state);
 
   Stream& stream_;
-  absl::flat_hash_set<const TaskType*> recorded_tasks_;
   MemoryLookup get_memory_;
   std::optional<CheckpointMetadata> target_;
   CheckpointKind target_kind_ = CheckpointKind::automatic;

@@ -61,6 +61,7 @@ struct Stream {
   /// Position of the first unreleased launch. Each task takes one position, and so does each Call.
   std::uint64_t position;
   std::uint64_t token_digest = 0;
+  std::uint64_t code_digest = 0;  ///< See LaunchTotals. Only a resume of an unchanged program compares it.
   /// Reprise 0.3 or earlier ran the stream up to this position, so the digest has the calls as that version made them.
   std::uint64_t legacy_end_position = 0;
   std::uint64_t upgrade_position = 0;         ///< The same for Reprise 0.4 and earlier.
@@ -112,6 +113,7 @@ struct Stream {
 
   void add_launches(const LaunchTotals& totals) {
     token_digest = token_digest * totals.digest_factor + totals.digest;
+    code_digest = code_digest * totals.digest_factor + totals.code_digest;
     position += totals.position_count;
     report.task_position += totals.task_count;
   }

@@ -104,8 +104,7 @@ bool Tracer::may_draft_recur() {
 }
 
 bool Tracer::add_to_draft(LaunchView launch) {
-  const std::uint64_t token = compute_token(registry_, launch);
-  draft_.add_launch(launch, token);
+  const std::uint64_t token = draft_.add_launch(registry_, launch);
   draft_.last_token = options_.is_hash_constant ? 1 : token;
   draft_.ends_with_output = launch.has_output();
   draft_buffer_bytes_ += (estimate_buffer_bytes(registry_, launch) + 1) * launch.get_point_count();

@@ -65,6 +65,7 @@ class Signature(NamedTuple):
     is_result_list: bool
     radius: RowRadius | None
     bound_values: bytes
+    line: int
 
 
 def declare_input_file(path: str | os.PathLike[str]) -> None:
@@ -199,4 +200,5 @@ def parse_signature(function: Callable[..., Any]) -> Signature:
     dtype = None if result is None else np.dtype(get_args(result)[0] if is_list else result)
     if dtype is not None and (dtype.hasobject or dtype.itemsize == 0):
         raise TypeError(f"the return annotation of {name} must be float, int, a NumPy dtype or list[one of these]")
-    return Signature(name, parameters, dtype, is_list, radii[0] if radii else None, encode_bound_values(function))
+    line = code.co_firstlineno if os.path.isabs(code.co_filename) else 0  # The bound values have inline code.
+    return Signature(name, parameters, dtype, is_list, radii[0] if radii else None, encode_bound_values(function), line)

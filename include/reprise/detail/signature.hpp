@@ -54,7 +54,7 @@ struct ArgumentBase {
 template <class T>
 struct Argument : ArgumentBase {
   static_assert(PlainValue<T>, "a by-value task parameter must be trivially copyable, and not a pointer");
-  static_assert(!IndirectView<T> && !has_indirect_elements<T>(),
+  static_assert(!IndirectView<T> && !has_indirect_elements<T>() && !has_address_member<T, IsView>(),
                 "a by-value task parameter must not hold views; pass each span as a parameter of its own");
   std::array<std::uint64_t, round_up_to_words(sizeof(T)) / 8> words{};
 
@@ -77,6 +77,8 @@ struct Argument : ArgumentBase {
 template <class View, class T>
 struct ArrayArgument : ArgumentBase {
   static_assert(alignof(T) <= 8, "an element of a span parameter must not require more than 8-byte alignment");
+  static_assert(!IndirectView<T> && !has_address_member<T, IsView>(),
+                "an element of a span parameter must not hold views; pass each span as a parameter of its own");
   ArrayBytes<T> values;
 
   explicit ArrayArgument(View view) : values(std::span<const T>(view)) {}

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "reprise/data.hpp"
+#include "reprise/detail/member_search.hpp"
 #include "reprise/error.hpp"
 #include "reprise/future.hpp"
 
@@ -40,6 +41,11 @@ concept CellView = requires(const T& view, void (*visit)(std::span<const std::by
 /// Its bytes are the address of its values.
 template <class T>
 concept IndirectView = CellView<T> ||(std::ranges::contiguous_range<T>&& std::ranges::borrowed_range<T>);
+
+template <class T>
+using IsView = std::bool_constant<IndirectView<T>>;
+template <class T>
+using IsViewOrPointer = std::bool_constant<IndirectView<T> || std::is_pointer_v<T>>;
 
 /// Whether `T` is a range of IndirectViews, at any depth.
 template <class T>
@@ -133,6 +139,7 @@ struct LoopState {
   std::int64_t step = -1;     ///< The first variable if that is an integer, for `reprise status`.
   /// The bounds of the spans and views. A jump restores their elements, and cannot make them refer to others.
   std::vector<const void*> view_bounds{};
+  bool has_addresses = false;  ///< A structure among the variables has a pointer or a view, which no jump can restore.
 
   void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 
@@ -149,6 +156,7 @@ struct LoopState {
       save(variable.size());
       for (const typename T::value_type& element : variable) save(element);
     } else if constexpr (PlainValue<T> && !has_indirect_elements<T>()) {
+      has_addresses |= has_address_member<T, IsViewOrPointer>();
       bytes.resize(bytes.size() + sizeof(T));
       store_value(&bytes[bytes.size() - sizeof(T)], variable);
     } else {

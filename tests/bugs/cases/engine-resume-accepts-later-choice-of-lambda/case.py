@@ -2,7 +2,7 @@
 
 Promises: P2, P1.
 Trigger: the lambdas have one signature, and their first launches are equal in both commands. The status is 0.
-Cause: Resumer::record_task_code compares only the first launch of each task, and the digest has only the name.
+Cause: only the first launch of each task was compared, and the digest has only the name.
 
 Control: the tasks are functions with different names, and the resume is refused.
 """
