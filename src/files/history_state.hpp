@@ -15,7 +15,12 @@ struct HistoryState {
   std::vector<std::string> restored_paths;
   /// The files that the fast-forward has put into a store before its first record. Each has a `location`.
   std::vector<OutputChange> program_files;
+  /// An earlier epoch's program has renamed or removed these stores after the checkpoint.
+  std::set<std::string> ended_paths{};
+  /// The fast-forward has rewritten the `.zmetadata` of these stores, with the record count of that time.
+  std::set<std::string> rewritten_paths{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryState, directory, successful_epochs, restored_paths, program_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryState, directory, successful_epochs, restored_paths, program_files,
+                                   ended_paths, rewritten_paths)
 
 }  // namespace reprise::files

@@ -11,6 +11,7 @@ namespace {
 
 /// In a staging directory.
 constexpr const char* hidden_store_name = ".hidden-store";
+constexpr std::chrono::seconds lock_timeout(60);
 
 /// Returns the number of leading `records` that need no check besides those of the first.
 std::size_t count_similar_records(Disk& disk, std::span<const StagedRecord> records) {
@@ -123,6 +124,31 @@ std::size_t HistoryWriter::find_index(const HistoryStore& store, const RecordSta
                         stamp.previous_time));
 }
 
+HistoryStore HistoryWriter::open_locked_store(const StagedRecord& record, const nlohmann::json& staged_documents,
+                                              const std::function<bool()>& may_begin_store,
+                                              std::shared_ptr<const void>& lock) {
+  const auto timeout = has_missed_lock_ || context_.is_recovery ? std::chrono::seconds(0) : lock_timeout;
+  while (true) {
+    const bool was_present = context_.disk.exists(target_ / metadata_name);
+    if (was_present) lock = context_.disk.lock_directory(target_, timeout);
+    HistoryStore store = open_store(target_);
+    if (store.exists() && was_present) {
+      has_missed_lock_ = !lock;
+      return store;
+    }
+    lock.reset();
+    if (store.exists()) continue;
+    if (record.stamp.has_predecessor() && !published_hash_ && !may_begin_store()) {
+      throw Error(
+          fmt::format("cannot append to the history '{}': this machine lacks its records before time {}, and the run "
+                      "has no copy of them. Copy the history from the machine that had rank 0, or create an empty "
+                      "directory there to begin a new one",
+                      target_.string(), record.stamp.time));
+    }
+    store.create_store(record.staging_path, staged_documents);
+  }
+}
+
 std::size_t HistoryWriter::append_records(std::span<const StagedRecord> records,
                                           const std::function<bool()>& may_begin_store,
                                           const AppendObserver& observer) {
@@ -130,18 +156,8 @@ std::size_t HistoryWriter::append_records(std::span<const StagedRecord> records,
   const nlohmann::json documents = read_documents(context_.disk, staging_path);
   const ArrayNames previous_arrays = std::exchange(own_arrays_, list_record_array_names(documents));
   const bool is_hidden = match_hidden_record(stamp, staging_path);
-  HistoryStore store = open_store(target_);
-  if (!store.exists()) {
-    if (stamp.has_predecessor() && !published_hash_ && !may_begin_store()) {
-      throw Error(
-          fmt::format("cannot append to the history '{}': this machine lacks its records before time {}, and the run "
-                      "has no copy of "
-                      "them. Copy the history from the machine that had rank 0, or create an empty directory there to "
-                      "begin a new one",
-                      target_.string(), stamp.time));
-    }
-    store.create_store(staging_path, documents);
-  }
+  std::shared_ptr<const void> lock;
+  HistoryStore store = open_locked_store(records.front(), documents, may_begin_store, lock);
   if (published_hash_ && previous_arrays != own_arrays_) store.check_record_arrays(documents, false);
   const std::size_t index = find_index(store, stamp, documents);
   const bool is_repeated = index != store.get_record_count() && store.find_record(stamp) == index;
@@ -204,14 +220,27 @@ void HistoryWriter::back_up_records(const HistoryStore& store, std::size_t first
   disk.remove(staging_path);
 }
 
+void HistoryWriter::check_later_records(const RecordStamp& last) const {
+  std::optional<HistoryStore> store;
+  try {
+    store.emplace(context_.disk, target_, own_arrays_);
+  } catch (const Error&) {  // The user has converted it.
+    return;
+  }
+  const std::size_t index = store->count_records_until(std::max(last.time, last.protected_time));
+  if (find_own_records(*store, index).first_index == index) return;
+  throw Error(fmt::format(
+      "the program uses the history '{}', which another run has continued after time {}. Move it aside, and put a "
+      "store with only the records up to that time in its place",
+      target_.string(), std::max(last.time, last.protected_time)));
+}
+
 void HistoryWriter::hide_later_records(const RecordStamp& last, const Path& staging_path) {
   if (!has_hidden_records_) restore_hidden_records(staging_path);
   HistoryStore store = open_store(target_);
   const std::size_t index = store.count_records_until(std::max(last.time, last.protected_time));
   if (index == store.get_record_count()) return;
   const OwnRecords own = find_own_records(store, index);
-  // Reprise 0.7.0 has left no proof, and a hidden record is not lost.
-  if (own.first_index != index && !last.is_legacy) return;
   if (own.first_index != index || own.has_earlier_command) {
     // The record before them shows where they belong.
     HistoryStore(context_.disk, staging_path / hidden_store_name)

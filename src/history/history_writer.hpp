@@ -18,6 +18,8 @@ struct WriterContext {
   bool is_branch = false;              ///< The command is a `--resume-from`.
   /// The records are copies, whose run has replaced a final record elsewhere if the store has one in their way.
   bool is_collection = false;
+  /// A suspended writer of an earlier epoch may hold the lock of a store. The fence keeps it from changing that.
+  bool is_recovery = false;
 };
 
 /// Appends one run's records to the store at one path, and is the only code that removes any.
@@ -59,8 +61,10 @@ class HistoryWriter {
   std::size_t append_records(
       std::span<const StagedRecord> records, const std::function<bool()>& may_begin_store,
       const AppendObserver& observer = [](auto) {});
-  /// The program is about to look at the store. Takes the run's own records after `last` out of it. Those of an earlier
-  /// command wait beside the store, until the run has repeated them, or until restore_hidden_records().
+  /// The program is about to look at the store. Throws Error if another run has appended records after `last`.
+  void check_later_records(const RecordStamp& last) const;
+  /// Takes the records after `last` out of the store for that look. Those of an earlier command wait beside the store,
+  /// until the run has repeated them, or until restore_hidden_records().
   void hide_later_records(const RecordStamp& last, const Path& staging_path);
   [[nodiscard]] bool has_hidden_records() const { return has_hidden_records_; }
   /// Also puts back the records that a killed command has hidden.
@@ -79,6 +83,9 @@ class HistoryWriter {
   };
 
   [[nodiscard]] HistoryStore open_store(const Path& path) const { return {context_.disk, path, own_arrays_}; }
+  /// Opens or creates the store, and sets `lock`, which keeps another run from appending meanwhile.
+  HistoryStore open_locked_store(const StagedRecord& record, const nlohmann::json& staged_documents,
+                                 const std::function<bool()>& may_begin_store, std::shared_ptr<const void>& lock);
   [[nodiscard]] OwnRecords find_own_records(const HistoryStore& store, std::size_t min_index) const;
   /// Returns the index of the record with `stamp`. Throws Error unless its predecessor is in the store, or was moved.
   std::size_t find_index(const HistoryStore& store, const RecordStamp& stamp, const nlohmann::json& staged_documents);
@@ -99,6 +106,7 @@ class HistoryWriter {
   std::multimap<double, LogEntry> earlier_records_;  ///< By time.
   std::optional<std::uint64_t> published_hash_;      ///< Of the last record that this object has published.
   bool are_earlier_records_released_ = false;
+  bool has_missed_lock_ = false;  ///< Its holder may be suspended, so the next append does not wait for it.
   bool may_have_hidden_store_ = true;
   bool has_hidden_records_ = false;  ///< This object has hidden them.
 };

@@ -32,8 +32,13 @@ HistoryPublisher::HistoryPublisher(OutputContext& context, OutputCatalog& catalo
       start_position_(context.options.resume_record ? context.options.resume_record->id.position : 0),
       fence_(fence),
       fence_monitor_(fence_monitor),
-      writer_context_{context.disk, context.node_directory / "replaced-outputs" / std::to_string(context.options.epoch),
-                      nullptr, context.options.first_epoch, context.options.has_resume_name},
+      writer_context_{context.disk,
+                      context.node_directory / "replaced-outputs" / std::to_string(context.options.epoch),
+                      nullptr,
+                      context.options.first_epoch,
+                      context.options.has_resume_name,
+                      false,
+                      context.options.epoch != context.options.first_epoch},
       monitor_(context.platform.create_monitor()) {
   if (context.options.resume_record) resumption_.emplace();
 }
@@ -360,8 +365,12 @@ void HistoryPublisher::hide_later_records() {
       const std::optional<history::RecordStamp> last =
           history.is_open() ? std::optional(history.last_record.stamp) : std::nullopt;
       lock.unlock();
-      if (last && context_.disk.exists(target / history::metadata_name))
-        change_store(store, target, [&](const Path& path) { history.writer.hide_later_records(*last, path); });
+      if (last && context_.disk.exists(target / history::metadata_name)) {
+        // Reprise 0.7.0 has left no proof, and a hidden record is not lost.
+        if (!history.is_legacy) history.writer.check_later_records(*last);
+        if (history.is_legacy || history.writer.has_earlier_records())
+          change_store(store, target, [&](const Path& path) { history.writer.hide_later_records(*last, path); });
+      }
       fence_.remove_markers(0);
       files::report_later_records(target, false);
     });

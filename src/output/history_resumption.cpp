@@ -145,14 +145,17 @@ void HistoryPublisher::check_branch(storage::ReplicatedStore& store) {
   for (auto& [target, history] : histories_) {
     const history::RecordStamp last = history.last_record.stamp;
     const bool has_earlier_records = history.writer.has_earlier_records();
-    if (!history.is_open() || (!has_earlier_records && !last.is_legacy)) continue;
+    // Another run may have continued the store since an earlier command.
+    if (!history.is_open() || (!has_earlier_records && !last.is_legacy && context_.options.first_epoch <= 1)) continue;
     lock.unlock();
-    if (context_.disk.exists(target / history::metadata_name) && (has_earlier_records || writer_context_.is_branch)) {
+    if ((has_earlier_records || (last.is_legacy && writer_context_.is_branch)) &&
+        context_.disk.exists(target / history::metadata_name)) {
       change_store(store, target, [&, &writer = history.writer](const Path& staging_path) {
         writer.restore_hidden_records(staging_path);
         if (writer_context_.is_branch) writer.check_branch(last, context_.options.resume_record->selected_index == 0);
       });
     }
+    if (!last.is_legacy && server_state_.rewritten_paths.contains(target)) history.writer.check_later_records(last);
     report_later_records(target);
     lock.lock();
   }
@@ -163,6 +166,13 @@ bool HistoryPublisher::may_begin_store(const Path& target, const History& histor
     return entry.kind == history::LogEntry::Kind::published && entry.path == history.path &&
            entry.stamp.time >= stamp.previous_time;
   };
+  // That version has kept no snapshot, from which the file server could put the store back.
+  if (history.is_legacy && server_state_.ended_paths.contains(target) && !context_.disk.exists(target)) {
+    throw Error(fmt::format(
+        "cannot append to the history '{}': the program has renamed or removed it after the checkpoint, which Reprise "
+        "0.7.0 has saved. Give the store that path again, or create an empty directory there to begin a new one",
+        target.string()));
+  }
   if (context_.disk.exists(target) || std::ranges::any_of(log_->read_entries(0), shows_predecessor)) return true;
   // On one machine, every file system counts as shared.
   const bool may_be_shared =

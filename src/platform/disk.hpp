@@ -3,6 +3,7 @@
 // as std::system_error with the path in the message.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -119,6 +120,11 @@ class Disk {
   virtual void link_or_copy(const Path& source, const Path& target);
   /// Returns a path that leads to `directory` while the result lives, even if another process renames the directory.
   virtual std::shared_ptr<const Path> pin_directory(const Path& directory) { return std::make_shared<Path>(directory); }
+  /// Holds an advisory lock of `directory` while the result lives. Returns null if the file system has no such lock, or
+  /// if another process has held it for `timeout`.
+  virtual std::shared_ptr<const void> lock_directory(const Path& /*directory*/, std::chrono::seconds /*timeout*/) {
+    return nullptr;
+  }
   /// Atomically swaps two existing paths. Returns false if their file system cannot do that.
   virtual bool exchange(const Path& source, const Path& target) = 0;
   /// Does nothing unless `path` is an empty directory that can be removed.

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
@@ -10,6 +11,7 @@
 #include <cstdio>
 #include <fstream>
 #include <memory>
+#include <thread>
 #include <utility>
 
 #include "platform/access_rights.hpp"
@@ -221,6 +223,16 @@ class SystemDisk final : public Disk {
                                                  "cannot open", directory.native()));
     pinned->second = "/proc/self/fd/" + std::to_string(pinned->first.get());
     return {pinned, &pinned->second};
+  }
+  std::shared_ptr<const void> lock_directory(const Path& directory, std::chrono::seconds timeout) override {
+    const auto file = std::make_shared<Descriptor>(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    while (::flock(file->get(), LOCK_EX | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) return nullptr;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    // A forked child shares the descriptor, so closing it would not release the lock.
+    return {file.get(), [file](const void*) { ::flock(file->get(), LOCK_UN); }};
   }
   bool exchange(const Path& source, const Path& target) override {
     const int result = ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE);

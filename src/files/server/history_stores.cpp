@@ -147,6 +147,17 @@ HistoryState HistoryStores::describe_state() {
   for (std::uint64_t epoch = 1; epoch < view_.get_role().epoch; ++epoch) {
     if (journal.has_succeeded(epoch)) state.successful_epochs.insert(epoch);
   }
+  for (const auto& [path, versions] : journal.get_versions()) {
+    const auto is_ended_later = [&](const auto& entry) {
+      return entry.second.is_changed_by_program && entry.second.end_position >= view_.get_role().start_position;
+    };
+    if (path.ends_with("/.zgroup") && std::ranges::any_of(versions, is_ended_later))
+      state.ended_paths.insert(get_parent_path(path));
+  }
+  for (const auto& [path, position] : change_positions_) {
+    if (view_.get_overlay().has_source(path + '/' + history::metadata_name, FileSource::program))
+      state.rewritten_paths.insert(path);
+  }
   for (const auto& [store, files] : copied_files_) {
     for (const auto& [path, entry] : files) {
       const bool is_original = entry.source == FileSource::original;
