@@ -117,6 +117,8 @@ Formerly `launches-fortran-text-lengths`.
   also appends a length for an absent or deallocated text, which then counted as that of a later argument.
 - Fix: `assign_lengths` considers every subset of the arguments as the texts, takes the assignment that needs the fewest rare forms,
   and refuses a tie. A text has the kind 4 if its size allows that and all its values are code points.
+- Later fix: `reprise_get_cached` adds the codes that a short text would have with the kind 4 to its key, which can only cause another build
+  (launches-fortran-short-wide-text-keeps-stale-cache). It reads them with `process_vm_readv`, since a text of the kind 1 may end its page.
 - Remainder: The compiler passes too little for these forms. A substring of one character of the kind 4 counts as one byte, and so does
   each character of a deferred-length component or concatenation of that kind with fewer than 4. A deallocated text after an `int32`
   scalar and an expression of the kind 4 are usually refused, since they arrive alike. gfortran 16 appends no lengths, so it behaves as in 0.4.0.

@@ -1,12 +1,17 @@
 #include "fortran/descriptor.hpp"
 
 #include <fmt/format.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 namespace reprise::bindings {
 namespace {
+
+constexpr char32_t max_code_point = 0x10FFFF;
 
 /// Calls `visit(address)` for each element, in array element order.
 template <class Visitor>
@@ -37,7 +42,6 @@ bool is_text_variable(const CFI_cdesc_t& array) {
 
 /// Whether `length` characters of the scalar `text` have the kind 4, which only their values show.
 bool is_wide_text(const CFI_cdesc_t& text, std::size_t length) {
-  constexpr char32_t max_code_point = 0x10FFFF;
   if (text.type == CFI_type_int32_t) return true;
   if (!is_text_variable(text) || text.elem_len % sizeof(char32_t) != 0 ||
       reinterpret_cast<std::uintptr_t>(text.base_addr) % alignof(char32_t) != 0)
@@ -215,6 +219,23 @@ void TextLengths::correct_descriptors(std::span<Descriptor> arguments, std::span
     text->type = CFI_type_char;
     argument = text;
   }
+}
+
+std::vector<char32_t> TextLengths::read_ambiguous_codes() const {
+  std::vector<char32_t> all_codes;
+  for (const ScalarDescriptor& text : descriptors_) {
+    std::array<char32_t, sizeof(char32_t) - 1> codes{};
+    if (text.elem_len == 0 || text.elem_len > codes.size() ||
+        reinterpret_cast<std::uintptr_t>(text.base_addr) % alignof(char32_t) != 0)
+      continue;
+    // A text of the kind 1 may end its allocation, or its page.
+    const iovec destination{codes.data(), text.elem_len * sizeof(char32_t)};
+    const iovec source{text.base_addr, destination.iov_len};
+    if (process_vm_readv(getpid(), &destination, 1, &source, 1, 0) == static_cast<ssize_t>(source.iov_len) &&
+        std::ranges::max(codes) <= max_code_point)
+      all_codes.insert(all_codes.end(), codes.begin(), codes.end());
+  }
+  return all_codes;
 }
 
 bool has_unknown_length(Descriptor variable) {

@@ -62,6 +62,8 @@ class TextLengths {
  public:
   /// Replaces elements of `arguments` by descriptors that this object owns. Throws if `lengths` are ambiguous.
   void correct_descriptors(std::span<Descriptor> arguments, std::span<const std::size_t> lengths);
+  /// Returns the codes that the short texts among those, which count as bytes, have if their kind is 4.
+  [[nodiscard]] std::vector<char32_t> read_ambiguous_codes() const;
 
  private:
   using ScalarDescriptor = CFI_CDESC_T(1);

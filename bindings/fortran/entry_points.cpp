@@ -41,9 +41,13 @@ template <class Function>
 }
 
 const void* get_cached(int tile, reprise_cache_builder build, void (*destroy)(void*),
-                       std::span<const Descriptor> descriptors) {
+                       std::span<const Descriptor> descriptors, std::vector<char32_t> ambiguous_codes = {}) {
   ArrayPacker packer;
-  const std::vector<reprise_value> inputs = packer.pack_arguments(descriptors);
+  std::vector<reprise_value> inputs = packer.pack_arguments(descriptors);
+  if (!ambiguous_codes.empty()) {  // As a further input, they can only cause another call of `build`.
+    inputs.resize(descriptors.size(), {nullptr, 0, REPRISE_BYTE});
+    inputs.push_back({ambiguous_codes.data(), ambiguous_codes.size(), REPRISE_INT32});
+  }
   return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
 }
 
@@ -155,7 +159,7 @@ const void* reprise_fortran_get_cached(int tile, reprise_cache_builder build, vo
     std::ranges::for_each(descriptors, reject_complex_array);
 #endif
     texts.correct_descriptors(descriptors, {text_lengths, descriptors.size()});
-    return get_cached(tile, build, destroy, descriptors);
+    return get_cached(tile, build, destroy, descriptors, texts.read_ambiguous_codes());
   });
 }
 

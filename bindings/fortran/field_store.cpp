@@ -18,6 +18,8 @@ struct FortranNamedField {
   std::array<char, 256> dimensions;
 };
 
+constexpr double absent_number = -1.2345678901234567e300;
+
 struct FortranAttribute {
   std::array<char, 256> name;
   double number;
@@ -58,6 +60,9 @@ class Converter {
     for (const FortranAttribute& attribute : attributes) {
       converted.push_back({convert_component(attribute.name), attribute.number, convert_component(attribute.text),
                            convert_component(attribute.field_name)});
+      if (converted.back().text != nullptr || attribute.number != absent_number) continue;
+      converted.back().number = 0;  // The digest of a run of Reprise 0.7.0 has that.
+      if (!get_binding_state().frontend.is_run_of_version_07) converted.back().text = "";
     }
     return converted;
   }

@@ -105,10 +105,13 @@ module reprise
     character(256) :: dimensions = ''
   end type
 
-  ! The value is `text`, unless that is blank. With a blank `field_name`, the attribute is one of the store itself.
+  real(c_double), parameter :: absent_number = -1.2345678901234567d300 ! As in field_store.cpp.
+
+  ! The value is `text`, unless that is blank and `number` is given. With a blank `field_name`, the attribute is one of
+  ! the store itself.
   type, public :: reprise_attribute
     character(256) :: name
-    real(c_double) :: number = 0
+    real(c_double) :: number = absent_number
     character(1024) :: text = ''
     character(256) :: field_name = ''
   end type

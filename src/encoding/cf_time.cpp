@@ -114,6 +114,7 @@ TimeUnits::TimeUnits(std::string_view units, Calendar calendar) : calendar_(cale
   unit_seconds_ = parse_unit(match.str(1), units);
   const Date date{get_number(2), static_cast<int>(get_number(3)), static_cast<int>(get_number(4))};
   reference_day_ = count_days(date, calendar);
+  has_year_zero_ = date.year == 0 && calendar == Calendar::standard;
   if (!is_valid_date(date, calendar) || get_number(5) > 23 || get_number(6) > 59 || get_number(7) > 59)
     throw Error(fmt::format(R"(the time units "{}" have a date or a time that their calendar lacks)", units));
   const std::int64_t zone_minutes = (match.str(9) == "-" ? -1 : 1) * (60 * get_number(10) + get_number(11));
@@ -127,6 +128,15 @@ double TimeUnits::convert_time(double time, const TimeUnits& other) const {
   // Ten minutes are no exact number of days.
   if (std::fabs(seconds - std::round(seconds)) <= std::fabs(seconds) * 2 * std::numeric_limits<double>::epsilon())
     seconds = std::round(seconds);
+  // Programs take that year for a Julian one, a Gregorian one or the year 1, and xarray refuses it.
+  if (has_year_zero_ != other.has_year_zero_ &&
+      static_cast<double>(other.reference_day_ - count_days({1582, 10, 15}, Calendar::standard)) +
+              seconds / seconds_per_day >=
+          0) {
+    throw Error(
+        "the time units count from the year 0, which the standard calendar lacks. Name the calendar "
+        "proleptic_gregorian or julian, or count from a later date");
+  }
   std::int64_t day_offset = other.reference_day_ - reference_day_;
   if (other.calendar_ != calendar_ && std::fabs(seconds) < max_date_seconds) {
     const std::int64_t day =

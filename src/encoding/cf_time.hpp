@@ -19,7 +19,7 @@ class TimeUnits {
   TimeUnits(std::string_view units, Calendar calendar);
 
   /// Returns the time in these units that has the date of the `time` of `other`. The calendars must have the same days.
-  /// Throws if this one lacks that date.
+  /// Throws if this one lacks that date, or if a year 0 makes it ambiguous.
   [[nodiscard]] double convert_time(double time, const TimeUnits& other) const;
   /// Returns the date of `time`, as "2024-03-01T06:00:00".
   [[nodiscard]] std::string format_date(double time) const;
@@ -28,6 +28,7 @@ class TimeUnits {
 
  private:
   Calendar calendar_;
+  bool has_year_zero_ = false;  ///< The reference date is in the year 0 of the standard calendar.
   double unit_seconds_ = 1;
   std::int64_t reference_day_ = 0;
   double reference_seconds_ = 0;  ///< Since the start of that day in UTC.

@@ -16,6 +16,7 @@
 #include "files/server_link.hpp"
 #include "history/history_store.hpp"
 #include "platform/base_directory.hpp"
+#include "runtime/cell_mask.hpp"
 #include "runtime/file_hooks.hpp"
 #include "runtime/grid_chunk.hpp"
 #include "runtime/record_points.hpp"
@@ -112,6 +113,7 @@ struct AppendClosure {
   std::shared_ptr<detail::StagedConstants::Chunks> constants{};  ///< Null if the record has none.
   bool has_omitted_tiles = false;                                ///< In a constant.
   bool has_markers = false;                                      ///< In any array.
+  std::map<std::string, std::string> cell_masks{};               ///< By array: its zarr::omitted_tiles_attribute.
   std::string time_units{};                                      ///< Set if they need another spelling.
 };
 
@@ -171,9 +173,13 @@ std::string convert_elements(const TaskContext& context, std::size_t array_index
 std::string adapt_metadata(const AppendClosure& closure, const std::string& metadata) {
   zarr::MetadataFiles files{{history::metadata_name, metadata}};
   if (closure.has_markers) zarr::add_reader_attributes(files);
-  if (closure.time_units.empty()) return files.at(history::metadata_name);
+  if (closure.time_units.empty() && closure.cell_masks.empty()) return files.at(history::metadata_name);
   nlohmann::json consolidated = nlohmann::json::parse(files.at(history::metadata_name));
-  consolidated["metadata"][fmt::format("{}/.zattrs", history::time_name)]["units"] = closure.time_units;
+  nlohmann::json& documents = consolidated["metadata"];
+  if (!closure.time_units.empty())
+    documents[fmt::format("{}/.zattrs", history::time_name)]["units"] = closure.time_units;
+  for (const auto& [name, mask] : closure.cell_masks)
+    documents[name + "/.zattrs"][zarr::omitted_tiles_attribute] = mask;
   return history::format_document(consolidated);
 }
 
@@ -319,7 +325,13 @@ std::shared_ptr<AppendClosure> create_append_closure(const detail::Frontend& fro
     const storage::AppendedArray& array = arguments.arrays[index];
     std::vector<double> markers = list_markers(array.attributes);
     closure->has_markers |= !markers.empty();
-    closure->has_omitted_tiles |= array.is_constant && find_masked_grid(frontend, fields[index].field) != nullptr;
+    if (const GhostLayout* grid = find_masked_grid(frontend, fields[index].field)) {
+      closure->has_omitted_tiles |= array.is_constant;
+      if (!array.is_constant) {
+        closure->cell_masks[array.name] = storage::CellMask::create_for_grid(*grid, array.omitted_value)
+                                              .format_attribute(array.get_scalar_size() * array.component_count);
+      }
+    }
     closure->arrays.push_back({find_unordered_grid(frontend, fields[index])});
     if (!array.is_mean) continue;
     closure->arrays.back().markers = std::move(markers);

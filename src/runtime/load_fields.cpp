@@ -489,6 +489,20 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   return {array, replacement};
 }
 
+/// Returns the tiles that save_fields, or the first record of a history, has omitted from the array.
+std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool is_field_masked) {
+  const zarr::Array& array = matched.array;
+  const std::string text = array.get_text_attribute(zarr::omitted_tiles_attribute);
+  if (text.empty() || (array.record ? !is_field_masked : array.is_foreign || matched.unpacking)) return std::nullopt;
+  auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count);
+  if (!mask || !array.record) return mask;
+  // Another program may have kept the attribute for a part of the grid.
+  if (std::ranges::search(array.shape, std::array{mask->y_cuts.back(), mask->x_cuts.back()}).empty())
+    return std::nullopt;
+  if (matched.unpacking) mask->fill_value = matched.unpacking->marker;
+  return mask;
+}
+
 /// The tasks that load one array.
 class ArrayLoad {
  public:
@@ -595,14 +609,11 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
       arguments.back().view.metadata[unpacking_key] = storage::encode(*unpacking);
     if (const GhostLayout* grid = find_masked_grid(frontend, field.field))
       arguments.back().view.metadata[cell_mask_key] = storage::encode(storage::CellMask::create_for_grid(*grid));
-    const zarr::Array& array = arrays[arguments.size() - 1].array;
-    if (const std::string text = array.get_text_attribute(zarr::omitted_tiles_attribute);
-        !text.empty() && !array.is_foreign && !record && !arrays[arguments.size() - 1].unpacking) {
-      call_with_store_errors("load_fields", site, path, [&] {
-        if (const auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count))
-          arguments.back().view.metadata[saved_mask_key] = storage::encode(*mask);
-      });
-    }
+    call_with_store_errors("load_fields", site, path, [&] {
+      if (const auto mask =
+              find_saved_mask(arrays[arguments.size() - 1], find_masked_grid(frontend, field.field) != nullptr))
+        arguments.back().view.metadata[saved_mask_key] = storage::encode(*mask);
+    });
     names.push_back(field.name);
   }
   std::vector<std::string> stamps;

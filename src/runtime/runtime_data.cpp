@@ -8,6 +8,7 @@
 #include "data/checksum.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/internal_tasks.hpp"
+#include "runtime/time_means.hpp"
 #include "stream/combination.hpp"
 
 namespace reprise {
@@ -17,6 +18,14 @@ namespace {
 constexpr std::size_t min_direct_read_bytes = std::size_t{1} << 20;
 /// A smaller write to one tile copies its values, so that it need not block.
 constexpr std::size_t min_borrowed_write_bytes = std::size_t{8} << 20;
+
+/// Whether all doubles in `bytes` are +0 or -0.
+bool are_zeros(std::span<const std::byte> bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(double)) {
+    if (detail::load_value<std::uint64_t>(&bytes[offset]) << 1 != 0) return false;
+  }
+  return true;
+}
 
 template <class... Values>
 [[noreturn]] void refuse(std::string_view call, CallSite site, fmt::format_string<Values...> format,
@@ -274,6 +283,9 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
     refuse("write", site, "{} values were passed for a subset of {} elements of field \"{}\"",
            bytes.size() / element_size, indices.get_size(), entry.name);
   }
+  // The digest of a run of Reprise 0.7.0 lacks these launches.
+  const bool is_mean_cleared =
+      entry.mean && !frontend_->is_run_of_version_07 && indices.get_size() == entry.offsets.back() && are_zeros(bytes);
   // Every node has the values, so one task for each tile needs no transfer.
   std::vector<std::byte> arguments;
   split_by_tile(indices, entry.offsets, [&](TilePart&& part) {
@@ -296,6 +308,7 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
     }
     destroy(elements, site);
   });
+  if (is_mean_cleared) clear_mean_companions(*this, *find_mean(frontend_->registry, field), site);
 }
 
 std::uint64_t Runtime::compute_checksum(CallSite site) {

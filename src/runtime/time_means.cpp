@@ -122,11 +122,16 @@ void check_mean_history(const detail::Frontend& frontend, const NamedField& mean
                   mean.name, state->last_history));
 }
 
-void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_view path, CallSite site) {
-  MeanState state = *find_mean(registry, mean);
-  for (const std::optional<Handle>& field : {std::optional(mean), std::optional(state.duration), state.extremes}) {
+void clear_mean_companions(Runtime& runtime, const MeanState& state, CallSite site) {
+  for (const std::optional<Handle>& field : {std::optional(state.duration), state.extremes}) {
     if (field) launch_on_tiles(runtime, clear_sums_task, *field, Privilege::write, site);
   }
+}
+
+void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_view path, CallSite site) {
+  MeanState state = *find_mean(registry, mean);
+  launch_on_tiles(runtime, clear_sums_task, mean, Privilege::write, site);
+  clear_mean_companions(runtime, state, site);
   if (std::exchange(state.has_samples, false)) {
     state.last_history = path;
   } else if (state.last_history.empty() && std::ranges::count(state.initial_histories, path) == 0) {

@@ -24,6 +24,8 @@ struct SampleExtremes {
 const MeanState* find_mean(const Registry& registry, Handle field);
 /// Throws Error if the samples of `mean` have gone to a history other than `path`, and it has got none since.
 void check_mean_history(const detail::Frontend& frontend, const NamedField& mean, std::string_view path);
+/// Issues the tasks that set the duration and the extremes of a mean to zero.
+void clear_mean_companions(Runtime& runtime, const MeanState& state, CallSite site);
 /// Issues the tasks that set `mean` and its companions to zero, after its record in the history at `path`.
 void reset_mean(Runtime& runtime, Registry& registry, Handle mean, std::string_view path, CallSite site);
 /// Returns `fields`, followed by the companions of the means among them.

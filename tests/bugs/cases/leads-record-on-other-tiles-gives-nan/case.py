@@ -1,0 +1,23 @@
+"""Bug: A history record of a masked grid, loaded under other tile counts, has NaN on land. The status is 0.
+
+Trigger: a land tile that the first run has omitted is part of a wet tile in the second. The program has only ever seen
+zeros there. A missing value in a wet tile must stay. Control: the second run has the tile counts of the first.
+"""
+
+from harness.processes import require
+from harness.scenario import PYTHON, Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def check_records(scenario: Scenario) -> Verdict:
+    directory = scenario.create_directory("case")
+    model = [PYTHON, scenario.copy_source("model.py")]
+    first = scenario.complete_run("--nodes 2 --workers 1", [*model, "append", 3], directory)
+    require(first.status == 0, f"the first run has failed: {first.error}")
+    command = [*model, "load", 3 if scenario.is_control else 2]
+    second = scenario.complete_run("--nodes 2 --workers 1 --overwrite", command, directory)
+    expected = (0, "1 missing, sum 254\n" * 4)
+    return second.result == expected, expected, (second.result, second.error)
+
+
+run_scenario(check_records)
