@@ -12,4 +12,5 @@ The program names a mean's fill value only when it appends it, after the sums ha
 The extremes take 8 more bytes for each cell, in memory, in each `add_to_mean` and in checkpoints. The effect on a step's time is unmeasured. Another field changes the digest, so a run that 0.7.0 has started keeps
 the old layout, and its old behaviour. The checksum leaves the extremes out.
 
-A non-zero fill value strictly between two samples of a cell is not found.
+A non-zero fill value strictly between two samples of a cell is not found (`Bugs.leads-mean-averages-fill-value-within-range`). To answer for any value that is named later, a cell would
+have to keep all its samples. A stop for a fill value within the extremes was built, and reverted: it also ended that case's control, whose mean is right, and no resume can change the attribute.
