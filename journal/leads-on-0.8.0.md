@@ -12,7 +12,7 @@ Models acting as testers noted these while the fixes of 0.8.0 were landing, and 
 | Two runs that appended at the same instant both succeeded, with one run's record | Nothing joined the check and the append | `flock` of the store. A recovery does not wait for it, since a suspended predecessor may hold it, and no writer waits over 60 s. On NFS it may cover only one machine | `concurrent-runs-mix-history-records` |
 | `reprise export` replaced a history | It replaces any store | A refusal | `export-replaces-history` |
 | `collect` began a history with the records of an extension under `local` | Any release of copies counted as an earlier collection on this machine | `collected-outputs` has the epoch of that collection. Otherwise it stops, and names the remedy | `local-extension-collects-partial-history` |
-| A record of a masked grid loaded with NaN on land under other tile counts | A history had no list of omitted tiles | It has that of its first record. An unmasked field still gets the fill value | `record-on-other-tiles-gives-nan` |
+| A record of a masked grid loaded with NaN on land under other tile counts | A history had no list of omitted tiles | It has that of its first record. A program without a masked grid still gets the fill value | `record-on-other-tiles-gives-nan` |
 | `mean[:] = 0` kept the duration and the missing samples | It wrote only the sums | A write of zeros to the whole mean clears its companions, except in a run of 0.7.0 | `cleared-mean-keeps-duration` |
 | A second user's `--overwrite` deleted the checkpoints, and then failed | Some directories are private | It checks the rights first | `second-user-overwrite-deletes-checkpoints` |
 | A branch in a second user's `cp -a` kept later outputs | The copy of the private journal is an empty directory | A refusal of every resume, since `--resume` may fall back to an earlier checkpoint too | `second-user-branch-keeps-later-outputs` |

@@ -1,11 +1,14 @@
 // What HistoryPublisher does when an epoch starts from a checkpoint, or after another epoch. It opens only the stores
 // that have later records or undelivered copies. The next append verifies any other.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <mutex>
 
 #include "files/server_link.hpp"
 #include "output/history_publisher.hpp"
 #include "output/output_files.hpp"
+#include "reprise/error.hpp"
 
 namespace reprise::output {
 namespace {

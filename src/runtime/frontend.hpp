@@ -59,8 +59,9 @@ class Frontend : public Stream {
                               CallSite site);
   Backend& get_backend() { return *backend_; }
 
-  bool has_loaded_store = false;                                ///< Since the last save_fields.
-  std::shared_ptr<StagedConstants> staged_constants;            ///< Of append_fields. Null before its first call.
+  bool has_masked_grid = false;                       ///< The program has created one, perhaps without omitted tiles.
+  bool has_loaded_store = false;                      ///< Since the last save_fields.
+  std::shared_ptr<StagedConstants> staged_constants;  ///< Of append_fields. Null before its first call.
   std::optional<std::vector<const void*>> initial_view_bounds;  ///< The first LoopState::view_bounds.
   static inline std::atomic<std::uint64_t> instance_count = 0;
   const std::uint64_t serial_number = ++instance_count;  ///< Among the runtimes of this process.

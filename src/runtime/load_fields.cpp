@@ -489,11 +489,12 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   return {array, replacement};
 }
 
-/// Returns the tiles that save_fields, or the first record of a history, has omitted from the array.
-std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool is_field_masked) {
+/// Returns the tiles that save_fields, or the first record of a history, has omitted from the array. A program
+/// without a masked grid, such as one that analyzes a history, gets the fill values of a record.
+std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool has_masked_grid) {
   const zarr::Array& array = matched.array;
   const std::string text = array.get_text_attribute(zarr::omitted_tiles_attribute);
-  if (text.empty() || (array.record ? !is_field_masked : array.is_foreign || matched.unpacking)) return std::nullopt;
+  if (text.empty() || (array.record ? !has_masked_grid : array.is_foreign || matched.unpacking)) return std::nullopt;
   auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count);
   if (!mask || !array.record) return mask;
   // Another program may have kept the attribute for a part of the grid.
@@ -610,8 +611,7 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
     if (const GhostLayout* grid = find_masked_grid(frontend, field.field))
       arguments.back().view.metadata[cell_mask_key] = storage::encode(storage::CellMask::create_for_grid(*grid));
     call_with_store_errors("load_fields", site, path, [&] {
-      if (const auto mask =
-              find_saved_mask(arrays[arguments.size() - 1], find_masked_grid(frontend, field.field) != nullptr))
+      if (const auto mask = find_saved_mask(arrays[arguments.size() - 1], frontend.has_masked_grid))
         arguments.back().view.metadata[saved_mask_key] = storage::encode(*mask);
     });
     names.push_back(field.name);

@@ -137,6 +137,7 @@ Partition Runtime::create_masked_grid(const std::vector<GridAxis>& axes, std::sp
     refuse_mask(fmt::format("wet_cells has {} values, but the first two axes have {} by {} cells", wet_cells.size(),
                             width, plane.get_cuts(1).back()));
   }
+  frontend_->has_masked_grid = true;
   GridVariant variant;
   for (std::uint32_t tile = 0; tile + 1 < plane.get_offsets().size(); ++tile) {
     const ViewShape shape = plane.get_shape(tile);
