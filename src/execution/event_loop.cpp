@@ -71,10 +71,18 @@ void EventLoop::begin_loop() {
   counted_time_ = clock_.get_time();
 }
 
+inline std::size_t EventLoop::run_operations() {
+  if (!serial_policy_.needs_measurement() || scheduler_.is_drained()) return scheduler_.run_operations(batch_size_);
+  const Duration start_time = clock_.get_time();
+  const std::size_t count = scheduler_.run_operations(batch_size_);
+  if (count != 0) serial_policy_.record_batch(count, clock_.get_time() - start_time);
+  return count;
+}
+
 bool EventLoop::run_batch() {
   if (schedule_.take_order_change() && has_long_tasks()) scheduler_.reorder_tasks();
   const std::uint64_t first_pending = scheduler_.get_first_pending();
-  const std::size_t count = scheduler_.run_operations(batch_size_);
+  const std::size_t count = run_operations();
   const bool is_out_of_work = count < batch_size_;
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());

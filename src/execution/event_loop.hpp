@@ -6,6 +6,7 @@
 #include "execution/issue_limit.hpp"
 #include "execution/long_task_limit.hpp"
 #include "execution/round_schedule.hpp"
+#include "execution/serial_policy.hpp"
 #include "execution/unfinished_task_limit.hpp"
 #include "messaging/execution_state.hpp"
 
@@ -61,6 +62,12 @@ class EventLoop final : public ExecutionState {
   void count_long_tasks(std::span<const OperationPlan> plans, bool is_replayed) {
     if (!is_replayed) unfinished_task_limit_.add_tile_counts(plans);
     long_task_limit_.add_operations(plans, scheduler_.get_issued_count(), is_replayed);
+  }
+  /// Call it before the `operation_count` operations of a fragment are issued.
+  void select_serial_execution(std::size_t operation_count, bool is_compiled) {
+    if (options_.worker_count == 1) return;
+    const bool is_eligible = !is_compiled && !has_long_tasks() && scheduler_.is_drained();
+    scheduler_.set_serial(serial_policy_.should_run_serially(is_eligible, operation_count));
   }
   /// Call it right after `count` operations were issued.
   void detect_independent_chains(std::uint64_t count) {
@@ -174,6 +181,8 @@ class EventLoop final : public ExecutionState {
   /// Returns whether other workers had posted results.
   bool retire_operations();
   void begin_loop();
+  /// Runs one batch of operations, and returns their number.
+  std::size_t run_operations();
   /// Returns false if the thread has nothing to do until the next event.
   bool run_batch();
   void wait_for_event();
@@ -216,6 +225,7 @@ class EventLoop final : public ExecutionState {
 
   SpinPolicy spin_policy_{options_.may_spin};
   WaitHistory waits_;
+  SerialPolicy serial_policy_;
   Duration next_poll_time_{};
   /// A frame is held only if the previous one to its peer left less than this ago. Set if the node has several workers
   /// and a high latency: the other cores then absorb the cost of more frames, and the peer starts sooner.

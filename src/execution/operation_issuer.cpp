@@ -81,6 +81,7 @@ void OperationIssuer::begin_blocked_range() {
 }
 
 bool OperationIssuer::release(const Release& release, std::uint64_t position) {
+  loop_.select_serial_execution(release.recording->operations.size(), release.worker_schedule != nullptr);
   if (release.worker_schedule != nullptr) {
     release_compiled(release, position);
     return false;

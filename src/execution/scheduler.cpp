@@ -22,7 +22,7 @@ constexpr int polls_per_clock_read = 32;
 /// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
 constexpr std::size_t max_tasks_between_fragments = 64;
 
-/// For a thread that waits in a compiled fragment, and does not spin.
+/// For a thread that nothing will wake, and that does not spin.
 void sleep_between_polls(Duration idle_duration) {
   std::this_thread::sleep_for(std::clamp<Duration>(idle_duration / 8, Duration(1), std::chrono::milliseconds(1)));
 }
@@ -150,7 +150,7 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
     }
     return;
   }
-  const std::size_t worker_index = operation.plan->worker;
+  const std::size_t worker_index = IsConcurrent && !is_serial() ? operation.plan->worker : 0;
   Worker& worker = workers_[worker_index];
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
@@ -543,7 +543,11 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     if (now - start_time >= cpu_check_delay && !is_contended) cpu_spreader_.leave_shared_cpu(worker_index, now);
     if (now - start_time >= worker_yield_delay) {
       worker.is_polling.store(false, std::memory_order_relaxed);
-      cpu_spreader_.yield_cpu(worker_index, !is_contended);
+      if (is_serial() && victim == nullptr) {
+        sleep_between_polls(now - start_time);
+      } else {
+        cpu_spreader_.yield_cpu(worker_index, !is_contended);
+      }
       worker.is_polling.store(true, std::memory_order_relaxed);
     }
     check_time = now + steal_delay;
@@ -599,7 +603,9 @@ void Scheduler::run_worker(std::size_t worker_index) {
         const bool should_spin = spin_policy.should_spin(now);
         if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
-        const Duration spin_duration = waits.is_mostly_idle(now) ? worker_yield_delay : max_worker_spin_duration;
+        // A worker that stopped polling would be woken for the next serial fragment.
+        const bool is_mostly_idle = waits.is_mostly_idle(now) && !is_serial();
+        const Duration spin_duration = is_mostly_idle ? worker_yield_delay : max_worker_spin_duration;
         should_steal = wait_for_work(worker_index, now, should_spin ? spin_duration : Duration::zero());
         const Duration end_time = get_system_clock().get_time();
         waits.record_wait(now, end_time);

@@ -93,7 +93,7 @@ class Scheduler {
   }
   /// The worker looks at the operation in program order, after the next publish().
   void enqueue(const Operation& operation, std::size_t worker_index) {
-    Worker& worker = workers_[worker_index];
+    Worker& worker = workers_[is_serial() ? 0 : worker_index];
     worker.queue[worker.unpublished_tail++ & (window_size_ - 1)].store(get_slot(operation), std::memory_order_relaxed);
   }
   void publish();
@@ -130,6 +130,11 @@ class Scheduler {
     if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
+  /// Queues all tasks for the issuing thread. The other workers sleep between their attempts to steal.
+  void set_serial(bool is_enabled) {
+    if (is_enabled != is_serial()) is_serial_.store(is_enabled, std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool is_serial() const { return is_serial_.load(std::memory_order_relaxed); }
   /// Makes a worker prefer another's ready task to its own if that has an earlier round, so that halos leave sooner.
   void set_stealing_by_round(bool is_enabled) { is_stealing_by_round_.store(is_enabled, std::memory_order_relaxed); }
   /// Makes the other workers move messages while the issuing thread runs a task.
@@ -311,6 +316,7 @@ class Scheduler {
   bool is_distributed_;
   bool may_spin_;
   std::atomic<bool> is_depth_first_ = false;
+  std::atomic<bool> is_serial_ = false;
   std::atomic<bool> is_stealing_by_round_ = false;
   std::atomic<bool> is_serving_by_workers_ = false;
 

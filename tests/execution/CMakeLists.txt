@@ -13,5 +13,5 @@ reprise_add_test(execution_test SOURCES float_environment_test.cpp transfer_test
                  LIBRARIES runtime_test_harness LABEL sanitize GROUP execution_tests)
 reprise_add_test(compiled_schedule_test SOURCES compiled_schedule_test.cpp schedule_selector_test.cpp cpu_spreader_test.cpp
                  coherence_test.cpp
-                 spin_policy_test.cpp
+                 spin_policy_test.cpp serial_policy_test.cpp
                  LIBRARIES runtime_test_harness LABEL sanitize GROUP execution_tests)
