@@ -85,8 +85,9 @@ bool ScheduleSelector::should_stay_compiled(Duration now, Duration::rep operatio
     return false;
   }
   // The load may have changed instead, so a scheduler that has been faster is soon tried again.
-  switch_time_ = now + std::max(trial_backoff_, min_backoff_factor * change_duration_);
-  trial_backoff_ = std::min(2 * trial_backoff_, max_selection_backoff);
+  const Duration backoff = std::max(trial_backoff_, min_backoff_factor * change_duration_);
+  switch_time_ = now + backoff;
+  trial_backoff_ = std::min(2 * backoff, max_selection_backoff);
   probe_backoff_ = {};
   return false;
 }

@@ -20,6 +20,10 @@ class ScheduleSelection : public ::testing::Test {
       Duration duration = is_compiled ? compiled_duration + (has_stall ? stall_duration : 0ms) : dynamic_duration;
       trial_launch_count_ = is_compiled ? trial_launch_count_ + 1 : 0;
       if (is_compiled && trial_launch_count_ <= 16) duration += warm_up_duration;
+      if (trial_launch_count_ == 1) {
+        ++trial_count;
+        duration += change_duration;
+      }
       now_ += duration;
       if (is_compiled) compiled_time += duration;
     }
@@ -28,6 +32,8 @@ class ScheduleSelection : public ::testing::Test {
 
   Duration stall_duration{};    ///< Of every 400th compiled launch.
   Duration warm_up_duration{};  ///< Of each of the first 16 compiled launches after a change.
+  Duration change_duration{};   ///< For which the operations in flight delay a trial.
+  int trial_count = 0;
 
  private:
   std::uint64_t compiled_count_ = 0;
@@ -69,6 +75,13 @@ TEST_F(ScheduleSelection, MeasuresLongerLaunchesWithOneTaskForEachWorker) {
 TEST_F(ScheduleSelection, ATrialOfLongLaunchesSurvivesASlowFirstInterval) {
   warm_up_duration = 1500us;
   EXPECT_GE(measure_compiled_percent(2ms, 1ms), 95);
+}
+
+// The pauses are 0.8, 1.6, 3.2, 6.4 and 8 s.
+TEST_F(ScheduleSelection, DoublesThePauseAfterEachLongTrialThatFails) {
+  change_duration = 100ms;
+  measure_compiled_percent(150us, 190us, 32);
+  EXPECT_EQ(trial_count, 5);
 }
 
 TEST_F(ScheduleSelection, NeverCompilesSingleLaunches) { EXPECT_EQ(measure_compiled_percent(50us, 20us, 1), 0); }
