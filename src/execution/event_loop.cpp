@@ -1,5 +1,7 @@
 #include "execution/event_loop.hpp"
 
+#include <algorithm>
+
 namespace reprise {
 namespace {
 
@@ -26,6 +28,11 @@ constexpr Duration round_trip_measurement_interval = 250ms;
 /// How long issuing may keep a node's only worker from running tasks.
 constexpr Duration max_issue_duration = 20ms;
 constexpr Duration max_sleep_duration = 100ms;
+
+bool has_grid_view(const OperationPlan& plan) {
+  return std::any_of(plan.access_types, plan.access_types + plan.access_count,
+                     [](const auto& type) { return type.shape != nullptr; });
+}
 
 }  // namespace
 
@@ -238,6 +245,12 @@ void EventLoop::handle_tick(Duration idle_duration) {
   const OperationPlan* oldest = scheduler_.is_drained() ? nullptr : scheduler_.get_operation(first_pending).plan;
   long_task_limit_.update(get_loop_time(), first_pending,
                           oldest != nullptr && oldest->kind == OperationKind::task ? oldest->task : nullptr);
+  // Equal tiles seldom need balancing. A worker reuses one or two from its caches, and a thief moves them there and
+  // back.
+  if (options_.layout.node_count == 1 && oldest != nullptr && oldest->kind == OperationKind::task) {
+    const bool has_few_tiles = unfinished_task_limit_.get_tiles_per_node() <= 2 * std::uint64_t{options_.worker_count};
+    scheduler_.set_stealing_delayed(has_few_tiles && has_long_tasks() && has_grid_view(*oldest));
+  }
   on_tick_(now_, idle_duration);
 }
 

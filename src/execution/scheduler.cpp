@@ -18,6 +18,8 @@ constexpr auto cpu_check_delay = std::chrono::microseconds(50);
 /// A spinning worker steals only from one that has had work at two checks this far apart. A short task runs sooner on
 /// the worker whose cache has its tile.
 constexpr auto steal_delay = std::chrono::microseconds(10);
+/// Replaces `steal_delay` after set_stealing_delayed. The victim must have work at each check in between.
+constexpr auto long_steal_delay = std::chrono::microseconds(100);
 constexpr int polls_per_clock_read = 32;
 /// The issuing thread runs up to this many tasks after each compiled fragment, so that the other lanes need not wait.
 constexpr std::size_t max_tasks_between_fragments = 64;
@@ -522,6 +524,7 @@ bool Scheduler::announce_sleep() {
 std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration start_time, Duration max_duration) {
   Worker& worker = workers_[worker_index];
   Worker* victim = nullptr;
+  Duration steal_time{};
   for (Duration check_time = start_time + steal_delay; !is_stopping_.load(std::memory_order_relaxed);) {
     for (int count = 0; count < polls_per_clock_read; ++count) {
       if (worker.has_work() || schedules_.has_ready_task(worker_index)) return false;
@@ -530,12 +533,14 @@ std::optional<bool> Scheduler::spin_for_work(std::size_t worker_index, Duration 
     if (is_serving_by_workers()) serve_while_idle(worker_index, check_time);
     const Duration now = get_system_clock().get_time();
     if (now < check_time) continue;
-    if (victim != nullptr && victim->has_work()) {
+    if (victim == nullptr || !victim->has_work()) {
+      const auto busy_worker = std::ranges::find_if(workers_, &Worker::has_work);
+      victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
+      steal_time = now + (is_stealing_delayed() ? long_steal_delay : steal_delay);
+    } else if (now >= steal_time) {
       victim->is_polling.store(false, std::memory_order_relaxed);  // It has been preempted if it is polling.
       return true;
     }
-    const auto busy_worker = std::ranges::find_if(workers_, &Worker::has_work);
-    victim = busy_worker != workers_.end() ? &*busy_worker : nullptr;
     schedules_.check_issuer(worker_index);
     // Under contention, an idle core lets the kernel run the worker for which the others wait.
     const bool is_contended = has_contention();
@@ -588,7 +593,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
       if (schedules_.run_tasks(worker_index, worker.scratch, is_stopping_)) {
         should_steal = false;
       } else if (Operation* operation = should_steal ? find_operation(worker_index) : take_operation_of(worker_index)) {
-        should_steal = operation->plan->worker != worker_index || is_depth_first();
+        should_steal = operation->plan->worker != worker_index || (is_depth_first() && !is_stealing_delayed());
         run_operation<true>(*operation, worker);
         if (is_serving_by_workers() && has_ready_transfers()) {
           progress_thread_->use_lease([this] {

@@ -135,6 +135,10 @@ class Scheduler {
     if (is_enabled != is_serial()) is_serial_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_serial() const { return is_serial_.load(std::memory_order_relaxed); }
+  /// Makes a worker that has run a task of its own wait for the next one for a while, before it steals.
+  void set_stealing_delayed(bool is_enabled) {
+    if (is_enabled != is_stealing_delayed()) is_stealing_delayed_.store(is_enabled, std::memory_order_relaxed);
+  }
   /// Makes a worker prefer another's ready task to its own if that has an earlier round, so that halos leave sooner.
   void set_stealing_by_round(bool is_enabled) { is_stealing_by_round_.store(is_enabled, std::memory_order_relaxed); }
   /// Makes the other workers move messages while the issuing thread runs a task.
@@ -283,6 +287,7 @@ class Scheduler {
   /// Returns false after a failure.
   bool serve_network(bool may_block);
   [[nodiscard]] bool is_serving_by_workers() const { return is_serving_by_workers_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_stealing_delayed() const { return is_stealing_delayed_.load(std::memory_order_relaxed); }
   /// If the issuing thread is running a task, moves messages until the worker has a task or until `end_time`.
   void serve_while_idle(std::size_t worker_index, Duration end_time);
   Operation* take_operation_of(std::size_t worker_index);
@@ -317,6 +322,7 @@ class Scheduler {
   bool may_spin_;
   std::atomic<bool> is_depth_first_ = false;
   std::atomic<bool> is_serial_ = false;
+  std::atomic<bool> is_stealing_delayed_ = false;
   std::atomic<bool> is_stealing_by_round_ = false;
   std::atomic<bool> is_serving_by_workers_ = false;
 
