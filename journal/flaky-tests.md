@@ -128,3 +128,7 @@ These times are single runs under differing loads.
 **Wrong guesses.** A checkout that other users cannot read, with a long path and an empty environment, changed nothing. The new tests never failed.
 
 **Still close.** launchers-sbatch-host-loss-not-requeued took 44.1 of its 45 s at a load of 288, and members-empty-voter-blocks-resume-after-removal 36.6 of 42 s. Timers take 30 s of each.
+
+**Tests that assume a fast run.** The first automatic checkpoint comes after 0.95 s. We ran most tests on a build with 20 ms instead, and 7 of about 2,800 failed.
+Four of `HistoryTest` list all checkpoints, so that suite now has no automatic ones. The other three extend a run of `coastal`, and met the open bug
+backups-final-outputs-drop-requested-checkpoint. They are unchanged, since that takes several checkpoints after the last step.

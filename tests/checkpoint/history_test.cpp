@@ -15,11 +15,12 @@ using ::testing::HasSubstr;
 
 constexpr const char* history_program = REPRISE_BINARY_DIRECTORY "/test-bin/history_program";
 
-/// The parameter selects the sequential mode or a node count.
+/// The parameter selects the sequential mode or a node count. The tests list all checkpoints, so none is automatic.
 class HistoryTest : public ::testing::TestWithParam<Arguments> {
  protected:
   CommandResult run_program(const Arguments& options, const Arguments& arguments) {
-    const Arguments launcher{get_program_path("reprise"), "run", "--workers", "1", "--run-directory", "run"};
+    const Arguments launcher{get_program_path("reprise"), "run", "--workers", "1", "--run-directory", "run",
+                             "--checkpoint-interval",     "0"};
     return run_command(concatenate(concatenate(concatenate(launcher, GetParam()), options),
                                    concatenate({"--", history_program}, arguments)),
                        default_timeout, directory.get_path());
@@ -157,7 +158,7 @@ TEST_P(HistoryTest, ResumeRebuildsTheLostCopiesOfANamedCheckpoint) {
 }
 
 TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
-  expect_output_from(1, {"--checkpoint-interval", "0"}, {"40", "large", "loop-state", "request-end"});
+  expect_output_from(1, {}, {"40", "large", "loop-state", "request-end"});
   // The reads before the loop and in two iterations have 3 MiB, and the fields less than that.
   EXPECT_LT(get_stored_bytes(), 7 << 20);
   expect_output_from(40, {"--resume"}, {"41", "large", "loop-state", "request-end"});
@@ -168,7 +169,7 @@ TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
 }
 
 TEST_P(HistoryTest, WaitLogWithoutACheckpointLeavesNoFile) {
-  expect_output_from(1, {"--checkpoint-interval", "0"}, {"10", "large"});
+  expect_output_from(1, {}, {"10", "large"});
   EXPECT_TRUE(!exists(directory / "run/node-0/checkpoints") || get_stored_bytes() < 4096);
 }
 
