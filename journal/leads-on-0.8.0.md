@@ -6,7 +6,7 @@ Models acting as testers noted these while the fixes of 0.8.0 were landing, and 
 
 | Symptom | Cause | Fix | Case |
 | --- | --- | --- | --- |
-| A run of 0.7.0 that had renamed its history after the checkpoint resumed without the earlier records | 0.7.0 kept no snapshot, and an absent store counted as moved by the user | A stop before the first record, if the journal shows the rename. An annotated history resumed exactly in 18 variants | `upgrade-loses-renamed-history` |
+| A run of 0.7.0 that had renamed its history after the checkpoint resumed without the earlier records | 0.7.0 kept no snapshot, and an absent store counted as moved by the user | A stop before the first record, if the journal shows the rename. An annotated history lost nothing in 21 variants | `upgrade-loses-renamed-history` |
 | Its copy of a history got later records | Only a stamp of 0.7.0 permitted the hiding, and the run had appended since | The checkpoint's version decides | The same |
 | The resume of a job that rewrites `.zmetadata` hid the records of a later hot start | Only stores with the run's own later records were examined | A resume stops if the program enters, or has rewritten, a store with another run's later records | `repeat-uses-continued-history` |
 | Two runs that appended at the same instant both succeeded, with one run's record | Nothing joined the check and the append | `flock` of the store. A recovery does not wait for it, since a suspended predecessor may hold it, and no writer waits over 60 s. On NFS it may cover only one machine | `concurrent-runs-mix-history-records` |
