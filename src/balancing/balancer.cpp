@@ -155,6 +155,17 @@ bool is_large_plan(const Assignment& current, const Assignment& planned) {
          planned.get_run_seconds() < (1 - large_plan_gain) * current.get_run_seconds();
 }
 
+std::vector<TileMove> list_moves(const LoadModel& model, const Assignment& current, const Assignment& planned) {
+  std::vector<TileMove> moves;
+  for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
+    const TileId tile = model.get_tile(vertex);
+    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
+                        planned.get_homes()[vertex]};
+    if (move.source != move.destination) moves.push_back(move);
+  }
+  return moves;
+}
+
 }  // namespace
 
 bool Balancer::merge_window(const LoadWindow& window) {
@@ -252,14 +263,16 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
                                 is_initial_map && is_latency_bound_start(wait_share) ? first_payback_seconds : 0})) {
     return {};
   }
-  std::vector<TileMove> moves;
-  for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
-    const TileId tile = model_.get_tile(vertex);
-    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
-                        planned.get_homes()[vertex]};
-    if (move.source != move.destination) moves.push_back(move);
-  }
-  return moves;
+  return list_moves(model_, current, planned);
+}
+
+std::optional<TileMap> Balancer::partition_tiles(TileMap tile_map, std::span<const std::uint32_t> nodes) const {
+  if (!has_model()) return std::nullopt;
+  CostModel cost_model = model_.get_cost_model();
+  cost_model.nodes.assign(tile_map.get_node_count(), {});
+  const Assignment current(cost_model, model_.list_homes(tile_map));
+  tile_map.apply_moves(list_moves(model_, current, partition_graph(current, nodes)));
+  return tile_map;
 }
 
 bool Balancer::is_latency_bound_start(double wait_share) const {
@@ -282,9 +295,12 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   diffuse_load(diffused, wait_share);
   if (method_ == BalancingMethod::diffusion) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a
-  // distant idle region. After one partition, another helps them only if it removes peers.
+  // distant idle region. After one partition, another helps them only if it removes peers. Nor
+  // does it repay its transfers between machines.
   const bool is_waiting = wait_share > min_waiting_share;
-  if (is_waiting && !is_initial_map && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
+  if ((is_waiting || model_.has_high_latency()) && !is_initial_map &&
+      get_mean_peer_count(current) <= max_planar_peer_count)
+    return diffused;
   const bool is_first_large_plan =
       is_waiting && is_initial_map && (is_latency_bound_start(wait_share) || is_large_plan(current, diffused));
   if (window_count_ < next_partition_window_ && !is_first_large_plan) return diffused;

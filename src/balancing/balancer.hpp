@@ -18,9 +18,14 @@ class Balancer {
   /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
   /// `field_bytes` in total.
   std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes);
+  /// Returns `tile_map` with a new partition of the measured tiles among `nodes`, which are ascending and need not be
+  /// those of the windows. Returns nothing until the set-up has ended.
+  [[nodiscard]] std::optional<TileMap> partition_tiles(TileMap tile_map, std::span<const std::uint32_t> nodes) const;
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 
+  /// Whether the set-up has ended.
+  [[nodiscard]] bool has_model() const { return window_count_ > 1; }
   /// Whether the next window should measure the traffic between tiles.
   [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
   /// The least duration of the next window that is of use.

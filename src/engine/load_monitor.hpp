@@ -74,6 +74,7 @@ class LoadMonitor {
   SlowdownTally slowdown_tally_{stream_.layout.node_count};
   Duration next_check_time_{};
   Duration reported_idle_time_{};
+  MachineTimes reported_machine_times_ = stream_.context.clock->read_machine_times();
   Duration reported_loop_time_{};
 
   std::optional<Request> request_;  ///< Until this node's load is in `reports_`.

@@ -1,5 +1,5 @@
 reprise_add_test(balancer_test SOURCES balancer_test.cpp load_window_test.cpp step_response_test.cpp node_selector_test.cpp
-                 slowdown_detector_test.cpp LABEL sanitize)
+                 placement_planner_test.cpp slowdown_detector_test.cpp LABEL sanitize)
 reprise_add_test(placement_command_test SOURCES placement_command_test.cpp DEPENDS reprise_cli reprise-bench)
 cmake_path(REPLACE_FILENAME SCOTCH_LIBRARY scotch-int64 OUTPUT_VARIABLE scotch_int64_directory)
 target_compile_definitions(placement_command_test PRIVATE SCOTCH_INT64_DIRECTORY="${scotch_int64_directory}")
