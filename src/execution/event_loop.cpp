@@ -235,6 +235,13 @@ void EventLoop::handle_tick(Duration idle_duration) {
     next_round_trip_measurement_time_ = now_ + round_trip_measurement_interval;
     frame_interval_ = messenger_.measure_high_round_trip_time();
     scheduler_.set_stealing_by_round(frame_interval_.has_value());
+    // The halos of a solver have until the end of a reduction to arrive, and its workers wait for milliseconds. Further
+    // frames and spinning then only take processor time from the reduction.
+    const std::uint64_t count = messenger_.get_reduction_message_count();
+    const bool has_slow_reductions =
+        std::exchange(reduction_message_count_, count) != count && frame_interval_ >= very_high_round_trip_time;
+    scheduler_.set_brief_spinning(has_slow_reductions);
+    if (has_slow_reductions) frame_interval_.reset();
   }
   // To move the state of the messages to another core and back takes longer than a short task.
   scheduler_.set_serving_by_workers(options_.worker_count > 1 && options_.layout.node_count > 1 && options_.may_spin &&

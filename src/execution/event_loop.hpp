@@ -231,6 +231,7 @@ class EventLoop final : public ExecutionState {
   /// and a high latency: the other cores then absorb the cost of more frames, and the peer starts sooner.
   std::optional<Duration> frame_interval_;
   Duration next_round_trip_measurement_time_{};
+  std::uint64_t reduction_message_count_ = 0;                                              ///< At the last measurement.
   std::vector<Duration> flush_times_ = std::vector<Duration>(options_.layout.node_count);  ///< By peer.
   Duration task_duration_{};                                                               ///< A moving average.
 

@@ -610,7 +610,8 @@ void Scheduler::run_worker(std::size_t worker_index) {
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
         // A worker that stopped polling would be woken for the next serial fragment.
         const bool is_mostly_idle = waits.is_mostly_idle(now) && !is_serial();
-        const Duration spin_duration = is_mostly_idle ? worker_yield_delay : max_worker_spin_duration;
+        const bool is_brief = is_mostly_idle || is_spinning_briefly_.load(std::memory_order_relaxed);
+        const Duration spin_duration = is_brief ? worker_yield_delay : max_worker_spin_duration;
         should_steal = wait_for_work(worker_index, now, should_spin ? spin_duration : Duration::zero());
         const Duration end_time = get_system_clock().get_time();
         waits.record_wait(now, end_time);

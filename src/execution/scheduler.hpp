@@ -141,6 +141,8 @@ class Scheduler {
   }
   /// Makes a worker prefer another's ready task to its own if that has an earlier round, so that halos leave sooner.
   void set_stealing_by_round(bool is_enabled) { is_stealing_by_round_.store(is_enabled, std::memory_order_relaxed); }
+  /// Makes an idle worker sleep after a short spin.
+  void set_brief_spinning(bool is_enabled) { is_spinning_briefly_.store(is_enabled, std::memory_order_relaxed); }
   /// Makes the other workers move messages while the issuing thread runs a task.
   void set_serving_by_workers(bool is_enabled) {
     if (is_enabled != is_serving_by_workers()) is_serving_by_workers_.store(is_enabled, std::memory_order_relaxed);
@@ -324,6 +326,7 @@ class Scheduler {
   std::atomic<bool> is_serial_ = false;
   std::atomic<bool> is_stealing_delayed_ = false;
   std::atomic<bool> is_stealing_by_round_ = false;
+  std::atomic<bool> is_spinning_briefly_ = false;
   std::atomic<bool> is_serving_by_workers_ = false;
 
   bool is_instrumented_;

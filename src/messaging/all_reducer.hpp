@@ -28,7 +28,7 @@ class AllReducer {
 
   /// Starts to reduce `futures`, whose type has a fixed size, into `result`. `mark` is the latest boundary.
   /// Blocks if too many reductions are open. If `may_omit_empty_nodes`, which must be equal on all nodes, the
-  /// MachineTraits::empty_nodes have none of the values, and the others need not wait for them.
+  /// nodes of MachineTraits::can_omit() have none of the values, and the others need not wait for them.
   void start_reduction(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
                        FutureState& result, bool may_omit_empty_nodes = false);
 

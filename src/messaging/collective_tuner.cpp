@@ -7,7 +7,10 @@ namespace {
 
 using Nodes = std::vector<std::uint32_t>;
 
-enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2 };
+enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2, very_high_latency_flag = 4 };
+
+/// So many collectives after the empty nodes have changed, the tree is fitted to the new peers.
+constexpr std::uint64_t refit_call_count = 32;
 
 /// The nodes that get at least a quarter as many messages as the one that gets most.
 Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
@@ -37,6 +40,7 @@ MachineTraits parse_traits(std::string_view flags) {
   for (const char node_flags : flags) {
     traits.are_all_spinning &= (node_flags & spinning_flag) != 0;
     traits.has_high_latency |= (node_flags & high_latency_flag) != 0;
+    traits.has_very_high_latency |= (node_flags & very_high_latency_flag) != 0;
   }
   return traits;
 }
@@ -49,12 +53,12 @@ bool CollectiveTuner::may_omit_empty_nodes(std::span<detail::FutureHeader* const
     placement_position_ = position;
     find_empty_nodes();
   }
-  if (traits_.empty_nodes.empty()) return false;
+  if (traits_.empty_nodes.empty() || traits_.empty_nodes.back() == 0) return false;
   return std::ranges::all_of(futures, [this](detail::FutureHeader* header) {
     const FutureState& future = get_state(header);
     // A point runs at the home of a field's tile. If it accesses none, its index is a tile of the point count.
     return future.is_list ? future.position >= placement_position_ && tile_counts_.contains(future.point_count)
-                          : !std::ranges::binary_search(traits_.empty_nodes, future.owner);
+                          : !traits_.can_omit(future.owner);
   });
 }
 
@@ -65,23 +69,29 @@ void CollectiveTuner::find_empty_nodes() {
   // Without fields, all launches use all nodes.
   std::vector<bool> has_tiles(layout_.node_count, tile_counts.empty());
   for (const std::uint64_t tile_count : tile_counts) {
+    // Node 0 keeps the only tile of a partition, however slow its machine is.
+    if (tile_count == 1 && tile_counts.size() > 1) continue;
     for (const std::uint32_t home : tile_map_.get_homes(tile_count)) has_tiles[home] = true;
   }
   tile_counts_ = std::move(tile_counts);
   Nodes empty_nodes;
-  for (std::uint32_t node = 1; node < layout_.node_count; ++node) {
+  for (std::uint32_t node = 0; node < layout_.node_count; ++node) {
     if (!has_tiles[node]) empty_nodes.push_back(node);
   }
   if (empty_nodes == traits_.empty_nodes) return;
   traits_.empty_nodes = std::move(empty_nodes);
   collectives_.choose_critical_patterns(traits_);
+  if (!traits_.has_high_latency) return;
+  messenger_.take_transfer_counts();
+  next_call_count_ = collectives_.get_call_count() + refit_call_count;
 }
 
 void CollectiveTuner::tune_collectives(StreamMark mark) {
   next_call_count_ = collectives_.get_call_count() * growth_factor;
   Nodes report = list_frequent_peers(messenger_.take_transfer_counts());
-  const bool has_high_latency = messenger_.measure_high_round_trip_time().has_value();
-  report.push_back((may_spin_ ? spinning_flag : 0) | (has_high_latency ? high_latency_flag : 0));
+  const std::optional<Duration> round_trip_time = messenger_.measure_high_round_trip_time();
+  report.push_back((may_spin_ ? spinning_flag : 0) | (round_trip_time ? high_latency_flag : 0) |
+                   (round_trip_time >= very_high_round_trip_time ? very_high_latency_flag : 0));
   std::string entry;
   append_entry(entry, layout_.node_index, view_elements(report));
   std::string choice;

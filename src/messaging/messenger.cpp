@@ -70,7 +70,8 @@ std::vector<std::uint64_t> Messenger::take_transfer_counts() {
 
 double Messenger::take_transfer_share() {
   const auto transfer_count = static_cast<double>(std::exchange(recent_transfer_count_, 0));
-  const auto reduction_count = static_cast<double>(std::exchange(recent_reduction_count_, 0));
+  const auto reduction_count =
+      static_cast<double>(reduction_message_count_ - std::exchange(earlier_reduction_count_, reduction_message_count_));
   return reduction_count == 0 ? 1 : transfer_count / (transfer_count + reduction_count);
 }
 
@@ -94,7 +95,7 @@ void Messenger::send_shared(std::uint32_t destination, MessageKey key, SharedByt
 }
 
 void Messenger::send_control(std::uint32_t destination, Control type, std::string_view payload) {
-  recent_reduction_count_ += type == Control::reduction ? 1 : 0;
+  reduction_message_count_ += type == Control::reduction ? 1 : 0;
   payload.copy(outbox_.append_message(destination, get_control_key(type), payload.size(), {}), payload.size());
 }
 

@@ -10,6 +10,9 @@
 
 namespace reprise {
 
+/// From this round trip time on, a hop takes far longer than a wake-up or than sending dozens of frames.
+inline constexpr Duration very_high_round_trip_time = std::chrono::microseconds(500);
+
 /// Sends and receives the messages of one node. Outgoing ones pass the peer's CreditWindow and the Outbox; incoming
 /// frames are parsed for the MessageMatcher and the control handlers. Only the event loop's thread uses it.
 class Messenger {
@@ -84,6 +87,8 @@ class Messenger {
     const Duration time = transport_.measure_round_trip_time();
     return time >= std::chrono::microseconds(100) ? std::optional(time) : std::nullopt;
   }
+  /// The messages of critical reductions that this node has sent.
+  [[nodiscard]] std::uint64_t get_reduction_message_count() const { return reduction_message_count_; }
   /// The mean of the RoundTripMeter since the last call. It is zero until a call has found a high round trip time.
   Duration take_mean_round_trip_time(Clock& clock);
 
@@ -170,7 +175,8 @@ class Messenger {
   std::size_t deferred_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
   std::uint64_t recent_transfer_count_ = 0;
-  std::uint64_t recent_reduction_count_ = 0;
+  std::uint64_t reduction_message_count_ = 0;
+  std::uint64_t earlier_reduction_count_ = 0;  ///< At the last take_transfer_share().
   bool needs_socket_polls_ = true;
 };
 

@@ -1,6 +1,7 @@
 // Which nodes exchange messages in each stage of a reduction of the AllReducer.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -29,12 +30,18 @@ ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const s
 struct MachineTraits {
   bool are_all_spinning = false;
   bool has_high_latency = false;  ///< On some link, a hop takes longer than sending a frame to each of several peers.
-  /// The nodes that have no tiles, in ascending order. Node 0 is never among them.
+  bool has_very_high_latency = false;  ///< On some link, a round trip takes half a millisecond.
+  /// The nodes that have no tile other than that of a one-tile partition, in ascending order. Never all of them.
   std::vector<std::uint32_t> empty_nodes{};
+
+  /// Node 0 runs the tasks of one-tile partitions, so it may have values although it is empty.
+  [[nodiscard]] bool can_omit(std::uint32_t node) const {
+    return node != 0 && std::ranges::binary_search(empty_nodes, node);
+  }
 };
 
 /// The pattern that takes the least time. journal/reduction-patterns.md has the measurements. If
-/// `are_empty_nodes_omitted`, no node waits for a message from one of MachineTraits::empty_nodes, so those must have no
+/// `are_empty_nodes_omitted`, no node waits for a message from those of MachineTraits::can_omit(), which must have no
 /// values.
 ReductionPattern choose_reduction_pattern(NodeLayout layout, const MachineTraits& traits,
                                           bool are_empty_nodes_omitted = false);

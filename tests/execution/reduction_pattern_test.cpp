@@ -189,6 +189,29 @@ TEST(ReductionPattern, HasFewerHopsOnANetworkOfHighLatency) {
     EXPECT_EQ(count_hops_and_messages(node_count, slow).first, node_count <= 32 ? 2U : 3U) << node_count << " nodes";
 }
 
+TEST(ReductionPattern, HasOneRootForMachinesOfSeveralCoresAndAVeryHighLatency) {
+  MachineTraits traits{.are_all_spinning = true, .has_high_latency = true, .has_very_high_latency = true};
+  EXPECT_EQ(count_hops_and_messages(100, traits).first, 2U);
+  EXPECT_EQ(count_hops_and_messages(200, traits).first, 3U);
+  traits.are_all_spinning = false;
+  EXPECT_EQ(count_hops_and_messages(100, traits).first, 3U);
+}
+
+TEST(ReductionPattern, MakesEmptyNodesLeavesUnlessTheOthersAreVeryFew) {
+  for (const auto& [node_count, owner_count] : {std::pair(100U, 40U), {1000, 400}, {1000, 1}, {1000, 20}}) {
+    MachineTraits traits{.has_high_latency = true, .empty_nodes = std::vector<std::uint32_t>(node_count - owner_count)};
+    std::iota(traits.empty_nodes.begin(), traits.empty_nodes.end(), 0);
+    EXPECT_LE(count_hops_and_messages(node_count, traits).second, 2 * 32U);
+    if (owner_count < 40) continue;
+    for (const std::uint32_t node : traits.empty_nodes) {
+      std::size_t message_count = 0;
+      for (const ReductionStage& stage : choose_reduction_pattern({node, node_count}, traits, true))
+        message_count += stage.destinations.size();
+      EXPECT_EQ(message_count, node == 0 ? 1U : 0U) << "node " << node;
+    }
+  }
+}
+
 TEST(ReductionPattern, LetsEmptyNodesForwardOnlyAmongThemselves) {
   for (const std::uint32_t node_count : {64, 800}) {
     const MachineTraits traits{.empty_nodes = list_empty_nodes(node_count)};
@@ -293,7 +316,31 @@ void reduce_values_of_empty_nodes(Node& node) {
   }
 }
 
-TEST(ReductionPattern, OfBlockingReductionsIncludesTheValuesOfEmptyNodes) {
+double read_parameter(Read<Word> parameters, PointIndex point) {
+  return static_cast<double>(parameters[0]) + measure_point(point);
+}
+double halve_sum(double value) { return value / 2; }
+
+/// Chains of reductions with one wait. Every other one has all its values on node 0, as the home of a single tile.
+void reduce_values_of_node_0(Node& node) {
+  Runtime& runtime = node.runtime;
+  const Ring ring(node, 7);
+  const Partition single_tile = runtime.create_partition(1, 1);
+  const auto parameters = runtime.create_field<Word>("parameters", single_tile)[single_tile[0]];
+  for (int step = 0; step < 30; ++step) {
+    ring.issue_steps(1);
+    std::vector<Future<double>> results;
+    for (int iteration = 0; iteration < 8; ++iteration) {
+      const auto values = iteration % 2 == 0
+                              ? runtime.launch_index<read_parameter>(7, parameters, point_index)
+                              : runtime.launch_index<measure_tile>(7, ring.fields[0][ring.tiles], node.create_id());
+      results.push_back(runtime.launch<halve_sum>(runtime.reduce(Reduction::sum, values)));
+    }
+    for (const Future<double>& result : results) node.observe(runtime.wait(result));
+  }
+}
+
+ClusterConfig create_config_with_empty_nodes() {
   ClusterConfig config = create_config(8);
   config.max_message_delay = std::chrono::microseconds(200);
   config.configure_node = [](NodeContext& context) {
@@ -306,7 +353,15 @@ TEST(ReductionPattern, OfBlockingReductionsIncludesTheValuesOfEmptyNodes) {
       return map;
     };
   };
-  check_against_sequential(config, reduce_values_of_empty_nodes);
+  return config;
+}
+
+TEST(ReductionPattern, OfBlockingReductionsIncludesTheValuesOfEmptyNodes) {
+  check_against_sequential(create_config_with_empty_nodes(), reduce_values_of_empty_nodes);
+}
+
+TEST(ReductionPattern, IncludesTheValuesOfASingleTileOnAnEmptyNode0) {
+  check_against_sequential(create_config_with_empty_nodes(), reduce_values_of_node_0);
 }
 
 TEST(ReductionPattern, IsNeverTunedInAReduceCall) {
