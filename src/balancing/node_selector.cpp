@@ -111,14 +111,15 @@ NodeSelector::NodeSelector(std::uint32_t node_count)
       skipped_window_count_(transition_window_count),
       retry_delay_seconds_(first_retry_delay_seconds) {}
 
-std::optional<TileMap> NodeSelector::add_window(const LoadWindow& window, const TileMap& tile_map,
-                                                const Fields& fields) {
+std::optional<TileMap> NodeSelector::add_window(const LoadWindow& window, const TileMap& tile_map, const Fields& fields,
+                                                bool may_start_trial) {
   seconds_ += window.elapsed_seconds;
   if (skipped_window_count_ != 0) {
     --skipped_window_count_;
     return std::nullopt;
   }
   if (restore_slow_nodes()) return tile_map;
+  if (!may_start_trial && trials_.empty()) return std::nullopt;
   period_.add_window(window);
   if (period_.seconds < get_period_seconds()) return std::nullopt;
   std::optional<TileMap> target = end_period(std::exchange(period_, {}), tile_map, fields);
@@ -132,6 +133,7 @@ std::optional<TileMap> NodeSelector::remove_slow_node(std::uint32_t node, TileMa
       return_seconds_.size() >= get_max_slow_node_count(node_count_))
     return std::nullopt;
   std::erase(selected_nodes_, node);
+  std::ranges::sort(selected_nodes_);
   absence_seconds_[node] = std::max(first_absence_seconds, 2 * absence_seconds_[node]);
   return_seconds_[node] = seconds_ + absence_seconds_[node];
   period_ = {};
@@ -160,10 +162,12 @@ bool NodeSelector::restore_slow_nodes() {
   std::erase_if(return_seconds_, [this](const auto& entry) {
     const auto& [node, seconds] = entry;
     if (is_selected(node)) return true;  // A trial has been undone.
-    if (seconds_ >= seconds) selected_nodes_.insert(std::ranges::lower_bound(selected_nodes_, node), node);
+    if (seconds_ >= seconds) selected_nodes_.push_back(node);
     return seconds_ >= seconds;
   });
-  return selected_nodes_.size() != previous_count;
+  if (selected_nodes_.size() == previous_count) return false;
+  std::ranges::sort(selected_nodes_);
+  return true;
 }
 
 std::optional<TileMap> NodeSelector::end_period(const Period& period, const TileMap& tile_map, const Fields& fields) {

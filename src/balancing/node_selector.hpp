@@ -30,7 +30,8 @@ class NodeSelector {
 
   /// Returns a new tile map if the selection has changed, or if tiles with work are on other nodes. The Balancer must
   /// then start again.
-  std::optional<TileMap> add_window(const LoadWindow& window, const TileMap& tile_map, const Fields& fields);
+  std::optional<TileMap> add_window(const LoadWindow& window, const TileMap& tile_map, const Fields& fields,
+                                    bool may_start_trial = true);
   /// Deselects `node` for a time that doubles with each call, and returns a map without its tiles of `tile_counts`. The
   /// Balancer must then start again. Returns nothing if too few nodes would remain.
   std::optional<TileMap> remove_slow_node(std::uint32_t node, TileMap tile_map,

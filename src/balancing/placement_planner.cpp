@@ -31,16 +31,14 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
   if (std::exchange(should_skip_window_, false)) return std::nullopt;
   steal_policy_.add_window(window, selector_.get_selected_nodes(), !has_planned_ && !balancer_->has_model());
   if (!has_planned_ && steal_policy_.has_uneven_steal()) adopt_selection(tile_map, fields);
-  const bool uses_all_nodes = selector_.get_selected_nodes().size() == tile_map.get_node_count();
-  if (selector_.has_trial() || (uses_all_nodes && !steal_policy_.has_uneven_steal())) {
-    if (std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
-      balancer_.emplace();
-      has_planned_ = is_selection_migrating_ = true;
-      return target;
-    }
+  const bool may_start_trial = !is_avoiding_steal_ && !steal_policy_.has_uneven_steal();
+  std::optional<TileMap> target = selector_.add_window(window, tile_map, fields, may_start_trial);
+  if (target) {
+    balancer_.emplace();
+    has_planned_ = is_selection_migrating_ = true;
+    return target;
   }
-  std::optional<TileMap> target =
-      uses_all_nodes || selector_.has_trial() ? std::nullopt : place_new_tile_counts(window, tile_map);
+  if (is_avoiding_steal_) target = place_new_tile_counts(window, tile_map);
   std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
                                                       selector_.restrict_tile_map(tile_map), fields.bytes);
   if (!target && !selector_.has_trial()) target = avoid_steal_time(tile_map, fields);
@@ -51,6 +49,16 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
     target = selector_.apply_moves(tile_map, std::move(moves));
   }
   has_planned_ |= target.has_value();
+  return target;
+}
+
+std::optional<TileMap> PlacementPlanner::remove_slow_node(std::uint32_t node, const TileMap& tile_map,
+                                                          const std::set<std::uint32_t>& tile_counts) {
+  std::optional<TileMap> target = selector_.remove_slow_node(node, tile_map, tile_counts);
+  if (!target) return std::nullopt;
+  steal_policy_.distrust_node(node);
+  balancer_.emplace();
+  has_planned_ = is_selection_migrating_ = true;
   return target;
 }
 
@@ -69,7 +77,7 @@ void PlacementPlanner::adopt_selection(const TileMap& tile_map, const NodeSelect
   if (nodes.empty() || nodes.size() == selector_.get_selected_nodes().size()) return;
   selector_.set_selected_nodes({nodes.begin(), nodes.end()});
   balancer_.emplace();
-  has_planned_ = true;
+  has_planned_ = is_avoiding_steal_ = true;
 }
 
 std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow& window, const TileMap& tile_map) {
@@ -95,11 +103,12 @@ std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow&
 
 std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields) {
   const std::vector<std::uint32_t> old_nodes = selector_.get_selected_nodes();
-  if (old_nodes.size() == tile_map.get_node_count() && !steal_policy_.has_uneven_steal()) return std::nullopt;
+  if (!is_avoiding_steal_ && !steal_policy_.has_uneven_steal()) return std::nullopt;
   auto nodes = steal_policy_.choose_other_count(old_nodes, fields.bytes, tile_map.get_version() == 0);
   if (std::optional<TileMap> target = nodes ? balancer_->partition_tiles(tile_map, *nodes) : std::nullopt) {
     selector_.set_selected_nodes(*nodes);
     balancer_.emplace();
+    is_avoiding_steal_ = nodes->size() < tile_map.get_node_count();
     // The tiles of which the Balancer has seen no task.
     return replace_homes(*std::move(target), fields.tile_counts, [&](std::uint32_t home) {
       return std::ranges::binary_search(*nodes, home) ? home : (*nodes)[home % nodes->size()];
@@ -107,6 +116,7 @@ std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_ma
   }
   nodes = steal_policy_.choose_replacements(old_nodes, fields.bytes);
   if (!nodes) return std::nullopt;
+  is_avoiding_steal_ = true;
   selector_.set_selected_nodes(*nodes);
   return replace_homes(tile_map, fields.tile_counts, [&](std::uint32_t home) {
     const auto node = std::ranges::find(old_nodes, home);

@@ -14,6 +14,9 @@ class PlacementPlanner {
 
   /// Returns the tile map that should replace `tile_map` now, if any.
   std::optional<TileMap> add_window(LoadWindow window, const TileMap& tile_map, const NodeSelector::Fields& fields);
+  /// See NodeSelector::remove_slow_node.
+  std::optional<TileMap> remove_slow_node(std::uint32_t node, const TileMap& tile_map,
+                                          const std::set<std::uint32_t>& tile_counts);
   /// The last tile map has delayed the run by `seconds`.
   void record_migration(double seconds);
 
@@ -30,6 +33,7 @@ class PlacementPlanner {
   StealPolicy steal_policy_;
   std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
   bool has_planned_ = false;
+  bool is_avoiding_steal_ = false;       ///< The StealPolicy has left nodes empty.
   bool is_selection_migrating_ = false;  ///< The last tile map is not the balancer's.
   bool should_skip_window_ = false;      ///< It has a migration, and tasks of the replaced nodes.
 };

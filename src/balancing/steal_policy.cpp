@@ -75,6 +75,10 @@ void StealPolicy::add_window(const LoadWindow& window, const Nodes& selected, bo
   loop_seconds_ += window_seconds_;
 }
 
+void StealPolicy::distrust_node(std::uint32_t node) {
+  if (node < nodes_.size()) nodes_[node].loaded.steal_seconds = nodes_[node].loaded.runnable_seconds;
+}
+
 bool StealPolicy::has_uneven_steal() const {
   if (!has_high_latency_) return false;
   const auto [best, worst] = std::ranges::minmax(nodes_, {}, &Node::get_expected_share);

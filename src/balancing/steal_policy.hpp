@@ -28,6 +28,8 @@ class StealPolicy {
   /// Returns another number of nodes, in ascending order, if that justifies a new partition. With `is_first_map`, one
   /// is due anyway.
   std::optional<Nodes> choose_other_count(const Nodes& selected, double field_bytes, bool is_first_map);
+  /// Makes `node` the last choice, until that has faded like steal time.
+  void distrust_node(std::uint32_t node);
   /// Call it when a choice has taken effect.
   void reset_losses() { replacement_loss_seconds_ = count_loss_seconds_ = 0; }
 

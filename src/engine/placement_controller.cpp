@@ -51,10 +51,8 @@ void PlacementController::empty_slow_node(const SlowdownNotice& notice) {
   const FloatExceptionMask mask;
   std::set<std::uint32_t> tile_counts = describe_fields(stream_.registry).tile_counts;
   tile_counts.insert(notice.tile_count);
-  if (const std::optional<TileMap> target = selector_.remove_slow_node(notice.node, stream_.tile_map, tile_counts)) {
-    balancer_.emplace();
-    is_selection_migrating_ = migrator_.propose_tile_map(*target);
-  }
+  if (const std::optional<TileMap> target = planner_.remove_slow_node(notice.node, stream_.tile_map, tile_counts))
+    migrator_.propose_tile_map(*target);
 }
 
 void PlacementController::begin_window(Duration now) {

@@ -147,6 +147,17 @@ TEST(PlacementPlanner, ReturnsToAllMachinesWhenTheStealTimeHasEnded) {
   EXPECT_EQ(cluster.list_homes().size(), StealCluster::node_count);
 }
 
+TEST(PlacementPlanner, GivesARemovedSlowNodeNoTilesAsAReplacement) {
+  StealCluster cluster = create_cluster_with_steal_time();
+  cluster.run_for(10);
+  const std::uint32_t slow_node = *cluster.list_homes().begin();
+  cluster.tile_map = cluster.planner->remove_slow_node(slow_node, cluster.tile_map, cluster.fields.tile_counts).value();
+  cluster.steal_shares[*cluster.list_homes().begin()] = 0.6;
+  cluster.run_for(8);
+  EXPECT_FALSE(cluster.list_homes().contains(slow_node));
+  EXPECT_EQ(cluster.get_max_steal_share(), 0);
+}
+
 TEST(PlacementPlanner, KeepsTheSelectionOfARestoredMap) {
   StealCluster cluster = create_cluster_with_steal_time();
   cluster.run_for(10);
