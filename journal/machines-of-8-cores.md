@@ -14,3 +14,4 @@ The slowest machine sets the rate, and 100 have four times as many episodes of s
 
 4. What does the bare program need at full size, on all machines and on the best ones?
 5. Where does the runtime's time go there? Do replacements keep up with the episodes, and do the empty machines still delay reductions and checkpoints?
+6. What are the ratios to 0.7.0 in three alternating pairs? Decided beforehand: the new build runs first, machine 23 is paused at second 35, and every run is reported.
