@@ -21,6 +21,8 @@ the rows before the checkpoint, so that truncation stops the run too. A Fortran 
 **Cost.** A request and a `rename` for each task that appends, and a directory in the journal for each such file. On a heavily loaded machine, a Python task that appends one row took 154, 125 and 121 µs,
 against 122, 119 and 106 µs with 0.7.0 (5,000 tasks, alternating runs).
 
-**What remains.** A task that reads a file and then replaces it repeats its update (appends-task-counter-repeats). For a while that counted as an append too.
+**Updates.** A task that reads a file and then replaces it repeated its update. For a while that counted as an append too.
 It also stopped the recovery of a program whose tasks refresh a cache (core-recovery-accepts-own-changes), which 0.7.0 completes, and the two cannot be told apart. So that rule was removed.
-An update through one descriptor, as in a database, looks like a rewrite (appends-task-update-in-place-repeats). On separate disks, the rows of a lost machine stay there.
+Small files are now [restored](bugs-task-update-repeats.md).
+
+**What remains.** On separate disks, the rows of a lost machine stay there.

@@ -9,4 +9,3 @@ Each was read again for a fix or a stop. None was built.
 | Another program's store has the exact metadata bytes of `save_fields` | The two stores are equal, and that of `save_fields` must load. A mark in new stores would not help, since unmarked ones of released versions must load too |
 | gfortran 12 passes a short text of the kind 4 (launches-fortran-short-wide-text-keeps-stale-cache, open) | It arrives like a default text of one character, so a refusal would refuse that too |
 | All copies of a checkpoint are lost, or a filter outside the run is killed with lines in its buffer | No data are left (`WaitsAndSaysSoIfAllCopiesAreLost`). A pipe does not tell what its reader has passed on |
-| A task updates a file that is no output through one descriptor (appends-task-update-in-place-repeats, open) | It makes the same calls as a task that writes its record of a NetCDF file again, whose repeat is right |

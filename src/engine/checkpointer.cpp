@@ -111,6 +111,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
   const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
+  files::record_checkpoint_start(position);
   service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
   engine_.release_snapshots();
 

@@ -73,6 +73,7 @@ struct Caller {
   bool is_import = false;                             ///< Python's import system lists a directory.
   bool should_omit_outputs = false;                   ///< See UntrackedReads.
   bool is_untracked = false;                          ///< See UntrackedReads.
+  bool has_taken_lock = false;                        ///< The task has locked a file. See TaskUpdates.
   /// In a thread that a task has started: the first and the last position of the running tasks, all of which may use
   /// it.
   PositionRange running_positions{};
@@ -329,6 +330,8 @@ struct Counters {
   std::atomic<bool> has_polled_paths;          ///< Operation::report_release is needed.
   std::atomic<bool> needs_write_times;         ///< Code outside tasks must update `write_times`.
   std::array<WriteTime, change_index_count> write_times;  ///< Indexed by the remainder of the inode.
+  /// Of the last checkpoints that the process has started, in any order. See TaskUpdates.
+  std::array<std::atomic<std::uint64_t>, 4> checkpoint_positions;
 };
 
 struct RuntimeHooks {

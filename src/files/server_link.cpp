@@ -242,6 +242,12 @@ void report_local_output(const std::string& path, std::uint64_t position, std::u
   if (has_server()) send_request({Operation::report_local_output, {Scope::runtime}, {}, 0, position, hash}, path);
 }
 
+void record_checkpoint_start(std::uint64_t position) {
+  // A request could wait for the server's disk.
+  if (has_server())
+    *std::ranges::min_element(const_cast<Counters&>(get_counters()).checkpoint_positions, std::less()) = position;
+}
+
 void report_checkpoint(std::uint64_t position) {
   if (has_server()) send_request({Operation::report_checkpoint, {Scope::runtime}, {}, 0, position}, "");
 }

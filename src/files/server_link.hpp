@@ -78,6 +78,8 @@ HistoryState open_histories();
 void report_later_records(const std::string& path, bool has_later_records);
 bool has_history_request();
 std::vector<std::string> take_history_requests();
+/// Every node calls this before it releases the tasks from `position` on.
+void record_checkpoint_start(std::uint64_t position);
 // See CheckpointOutputs.
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);

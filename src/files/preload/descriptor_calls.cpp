@@ -140,6 +140,7 @@ void visit_passed_descriptors(const msghdr* message, void (*visit)(int)) {
 
 void register_duplicate(int descriptor, int duplicate) {
   set_descriptor_kind(duplicate, get_descriptor_kind(descriptor));
+  if (duplicate != descriptor) unwatch_later_tasks(duplicate);
 }
 
 bool separate_descriptor(int descriptor, Separation separation) {
@@ -350,6 +351,7 @@ int posix_fallocate(int descriptor, off_t offset, off_t length) {
 REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
 int flock(int descriptor, int operation) noexcept {
+  record_lock();
   if ((operation & LOCK_EX) != 0) make_writable(descriptor);  // Other nodes have the same original open.
   if ((operation & (LOCK_EX | LOCK_SH)) != 0 &&
       !separate_descriptor(descriptor,
@@ -359,6 +361,7 @@ int flock(int descriptor, int operation) noexcept {
 }
 
 int lockf(int descriptor, int command, off_t length) {
+  record_lock();
   return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(lockf)(descriptor, command, length); });
 }
 REPRISE_ALIAS(lockf64, lockf);
@@ -370,6 +373,7 @@ int fcntl(int descriptor, int command, ...) {
   va_end(arguments);
   // A lock belongs to the file, so the file must not be replaced afterwards.
   if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) {
+    record_lock();
     const auto* lock = static_cast<const struct flock*>(argument);
     make_writable(descriptor, lock != nullptr && lock->l_type != F_WRLCK ? read_lock_flag : 0);
   }

@@ -17,6 +17,11 @@ void watch_later_tasks(int descriptor, const ServerCall& reply, bool may_seek) {
     writer_positions[descriptor] = !is_watched ? 0 : may_seek ? unknown_writer + 1 : describe_caller().position + 1;
 }
 
+void unwatch_later_tasks(int descriptor) {
+  if (DescriptorTable<std::uint64_t>::contains(descriptor) && writer_positions[descriptor] != 0)
+    writer_positions[descriptor] = 0;
+}
+
 void report_later_task(int descriptor) {
   if (!DescriptorTable<std::uint64_t>::contains(descriptor) ||
       writer_positions[descriptor].load(std::memory_order_relaxed) == 0 || !is_in_task()) [[likely]] {

@@ -28,6 +28,8 @@ std::atomic<bool> has_children;
 constinit Caller process_task{Scope::task};  ///< Of a process that a task has started.
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
+/// Of the last task that has locked a file on this thread.
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t lock_position = max_position;
 
 /// The system calls bypass the interceptors of sanitizers, and are no cancellation points.
 bool connect_to_server(int socket) {
@@ -167,6 +169,7 @@ std::atomic<int> task_thread_count;
 
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
+  request.caller.has_taken_lock = request.caller.position == lock_position;
   for (const std::uint64_t start_time = get_milliseconds();;) {
     reply.outcome = Outcome::done;
     reply.text[0] = '\0';
@@ -223,6 +226,10 @@ ThreadOrigin describe_new_thread(bool is_team_member) {
 }
 
 const RuntimeHooks* get_runtime_hooks() { return runtime_hooks; }
+
+void record_lock() {
+  if (is_in_task()) lock_position = describe_caller().position;
+}
 
 void set_thread_origin(const ThreadOrigin& origin) {
   thread_origin = origin;

@@ -13,12 +13,14 @@
 #include "files/server/elf_files.hpp"
 #include "files/server/later_outputs.hpp"
 #include "files/server/read_tracking.hpp"
+#include "files/server/version_retention.hpp"
 #include "platform/access_rights.hpp"
 
 namespace reprise::files {
 namespace {
 
 namespace fs = std::filesystem;
+using Change = TaskUpdates::Change;
 
 /// A file that exists only to be locked has at most this size.
 constexpr std::uint64_t max_lock_file_bytes = 4096;
@@ -44,6 +46,9 @@ bool is_real_directory(const std::string& path) {
 
 bool is_direct(const FileState& file) { return file.source == FileSource::direct; }
 bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
+bool is_task_writable(const FileState& file) {
+  return file.source == FileSource::task || (file.source == FileSource::original && file.first_path == file.path);
+}
 bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
@@ -168,6 +173,8 @@ bool is_own_executable(const std::string& path) {
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
   FileState file = view_.resolve_path(path, should_follow, access);
   if (!is_task(access)) return file;
+  if (is_task_writable(file) && task_updates_.undo_updates(file.path))
+    file = view_.resolve_path(path, should_follow, access);
   if (file.is_outdated || attributes_.has_changed_since(file, access.caller.position))
     editor_.get_task_reads().report_conflict(view_.format_path(file.path));
   if (file.source == FileSource::program && file.kind == FileKind::regular)
@@ -277,6 +284,10 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
 }
 
 FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const Access& access) {
+  const Change change = (flags & O_TRUNC) != 0    ? Change::rewrite
+                        : (flags & O_APPEND) != 0 ? Change::append
+                                                  : Change::in_place;
+  if (is_task_writable(file)) task_updates_.prepare_change(file, access.caller, change);
   FileReply reply = prepare_direct_change(file);
   reply.is_task_file = !is_direct(file);
   if (!reply.is_task_file) return reply;
@@ -292,8 +303,10 @@ bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint6
                                   const Access& access) {
   const std::string path = fs::read_symlink(descriptor_path);
   if (!overlay_.has_source(path, FileSource::task)) return false;
-  // A write at a given offset is the same in a repeat.
-  if (std::cmp_not_equal(read_offset(descriptor_path), read_attributes(path).size)) return true;
+  const FileState file{read_attributes(path), path};
+  const bool is_at_end = std::cmp_equal(read_offset(descriptor_path), file.size);
+  task_updates_.prepare_change(file, access.caller, is_at_end && file.size != 0 ? Change::append : Change::open_write);
+  if (!is_at_end) return true;  // A write at a given offset is the same in a repeat.
   previous_position == unknown_writer
       ? task_appends_.record_append(path, access.caller.position)
       : task_appends_.record_kept_descriptor(path, previous_position, access.caller.position);
@@ -420,6 +433,7 @@ FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& a
 
 FileReply FileCalls::open_for_reading(const FileState& file, int flags, const Access& access) {
   const FileState content = record_read(view_, file, access);
+  if (is_task(access)) task_updates_.record_read(file.path);
   Descriptor descriptor = is_task(access) && file.source == FileSource::output
                               ? open_output(content, flags)
                               : open_visible_content(content, flags, is_task(access));
@@ -986,6 +1000,7 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
                                                                 : EINVAL);
   if (is_direct(file)) return {.outcome = Outcome::direct, .text = path.ends_with('/') ? file.path + '/' : file.path};
   if (path.ends_with('/') && !file.is_directory()) throw_errno(ENOTDIR);
+  if (is_task(access) && is_task_writable(file)) task_updates_.prepare_change(file, access.caller, Change::removal);
   if (is_task(access)) return prepare_direct_change(file, true);
   if (file.is_directory() != ((flags & AT_REMOVEDIR) != 0)) throw_errno(file.is_directory() ? EISDIR : ENOTDIR);
   if (file.is_directory() && !list_entries(view_, file, access).empty()) throw_errno(ENOTEMPTY);
@@ -1005,6 +1020,8 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
     if (source.is_directory()) view_.get_records().get_repeated_inputs().record_task_change(source);
+    if (is_task_writable(source)) task_updates_.prepare_change(source, access.caller, Change::removal);
+    if (is_task_writable(destination)) task_updates_.prepare_change(destination, access.caller, Change::rewrite);
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);

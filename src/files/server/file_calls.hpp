@@ -5,6 +5,7 @@
 #include "files/server/copied_files.hpp"
 #include "files/server/program_fifos.hpp"
 #include "files/server/task_appends.hpp"
+#include "files/server/task_updates.hpp"
 
 namespace reprise::files {
 
@@ -57,6 +58,7 @@ class FileCalls {
   FileReply traverse_tree(const std::string& path, const Access& access);
   FileReply find_replacement(pid_t pid, std::uint64_t first_index);
   ProgramFifos& get_fifos() { return fifos_; }
+  TaskUpdates& get_task_updates() { return task_updates_; }
   /// See Operation::take_staged_mode.
   bool take_staged_mode(const std::string& staging_path);
   /// See Operation::report_mode.
@@ -155,6 +157,7 @@ class FileCalls {
   Counters& counters_;
   ProgramFifos fifos_{view_};
   TaskAppends task_appends_{view_};
+  TaskUpdates task_updates_{view_, counters_};
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, VisibleTime> read_times_;  ///< Of the files that were opened for reading.

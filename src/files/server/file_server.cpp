@@ -548,7 +548,8 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       base_directory_.expect_directory(request.paths[0]);
       records_.expect_records(read_peer_file(request.pid, request.directories[0]), request.value, request.flags != 0,
-                              request.flags == 2);
+                              request.flags == 2,
+                              std::bind_front(&TaskUpdates::can_undo_updates, &calls_.get_task_updates()));
       return {};
     case Operation::start_execution:
       return start_execution(request);

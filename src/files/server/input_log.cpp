@@ -270,12 +270,12 @@ std::string InputLog::get_note_name(Mark mark, const std::string& path) const {
                      XXH3_64bits(name.data(), name.size()));
 }
 
-void InputLog::add_mark(Mark mark, const std::string& path) {
-  if (!options_.directory.empty()) journal_.write_note(get_note_name(mark, path), 1);
+void InputLog::add_mark(Mark mark, const std::string& path, std::uint64_t value) {
+  if (!options_.directory.empty()) journal_.write_note(get_note_name(mark, path), value);
 }
 
-bool InputLog::has_mark(Mark mark, const std::string& path) {
-  return journal_.read_note(get_note_name(mark, path)).has_value();
+std::optional<std::uint64_t> InputLog::read_mark(Mark mark, const std::string& path) {
+  return journal_.read_note(get_note_name(mark, path));
 }
 
 const InputLog::Names& InputLog::merge_task_listing(const std::string& directory, const Names& names) {

@@ -40,7 +40,8 @@ class InputLog {
     task_input,  ///< A task has read or found the file.
     awaited,     ///< A task may have waited for the file to appear or to go.
     listed,      ///< See merge_task_listing().
-    started      ///< See share_start_time().
+    started,     ///< See share_start_time().
+    created      ///< The first change of the path by a task has created it. The value is the position of that task.
   };
 
   /// The first and the last position of the look-ups with one result.
@@ -94,8 +95,9 @@ class InputLog {
   /// The program changes `path`, or declares an output there.
   void add_change(const std::string& path);
   /// All nodes that share the journal see the marks.
-  void add_mark(Mark mark, const std::string& path);
-  bool has_mark(Mark mark, const std::string& path);
+  void add_mark(Mark mark, const std::string& path, std::uint64_t value = 1);
+  std::optional<std::uint64_t> read_mark(Mark mark, const std::string& path);
+  bool has_mark(Mark mark, const std::string& path) { return read_mark(mark, path).has_value(); }
   /// Whether `path` or a directory above it has Mark::excluded.
   bool is_excluded(const std::string& path);
   Histories& get_histories();

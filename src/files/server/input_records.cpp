@@ -105,6 +105,7 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
   }
   InputRecord& previous = own_records_[file.first_path];
   previous.is_only_executed = use == InputUse::execution && (previous.is_only_executed || !previous.is_read());
+  previous.is_read_by_program |= caller.scope != Scope::task;
   InputRecord record = previous;
   if (!record.is_read() && caller.scope == Scope::task && has_other_machines_) {
     if (!has_comparable_record(file.first_path) && !log_.get_history(file.first_path).fingerprint)
@@ -278,7 +279,15 @@ void InputRecords::verify_record(const std::string& path, const InputRecord& rec
     refuse_input(path, known, "it is missing");
   if (!record.is_absent() && was_absent(path, record.present_position) && (record.is_read() || is_same_file_system))
     refuse_input(path, known, added_file_cause);
-  if (record.is_read() && known.is_read()) verify_fingerprint(path, record, known, is_resume_);
+  if (record.is_read() && known.is_read() && !is_shared_by_tasks(path, known, record))
+    verify_fingerprint(path, record, known, is_resume_);
+}
+
+bool InputRecords::is_shared_by_tasks(const std::string& path, const InputRecord& known, const InputRecord& record) {
+  const auto own = own_records_.find(path);
+  return !known.is_from_checkpoint && known.fingerprint.token == record.fingerprint.token &&
+         (own == own_records_.end() || !own->second.is_read_by_program) &&
+         log_.has_mark(InputLog::Mark::excluded, path);
 }
 
 bool InputRecords::has_comparable_record(const std::string& path) const {
@@ -341,8 +350,8 @@ void InputRecords::refuse_input(const std::string& path, const InputRecord& know
                       known.is_declared);
 }
 
-void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume,
-                                  bool is_legacy_branch) {
+void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume, bool is_legacy_branch,
+                                  const PathPredicate& is_updated_by_tasks) {
   const nlohmann::json document = decode_document(bytes);
   known_records_ = decode_records(document);
   writer_records_ = {};
@@ -378,6 +387,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     for (std::uint64_t* first : {&known.absent_position, &known.present_position, &known.read_position}) {
       if (*first >= position) *first = max_position;
     }
+    known.is_from_checkpoint = known.is_read();
     if (is_resume && known.is_read() && !path.ends_with(link_key_suffix)) read_paths_.insert(path);
     const bool is_accepted = role_.is_changed_input_accepted || accepted_paths_.contains(get_target(path));
     if (is_resume && is_accepted && !known.is_declared && known.is_present()) known = {};
@@ -403,6 +413,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
             list_moved_paths(shorten_path(path, working_directory_), former_directories_, working_directory_),
             [this](const std::string& moved_path) { return find_original_(moved_path).exists(); }))
       continue;
+    if (is_resume && is_updated_by_tasks && is_updated_by_tasks(path)) continue;
     if (is_resume) {
       if (const FileState file = find_original_(path); file.exists()) verify_content(file, known, true);
     }
@@ -456,7 +467,8 @@ void InputRecords::merge_records(std::string_view bytes) {
   for (const auto& [path, record] : decode_records(document)) {
     if (assumed_paths_.erase(path) != 0) known_records_.erase(path);  // That node has compared the two.
     InputRecord& known = known_records_[path];
-    if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint))
+    if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint) &&
+        !is_shared_by_tasks(path, known, record))
       refuse_input(path, known, "its content differs");
     if (!known.is_read() && record.is_read()) hashes_.start_hashing(path, record.fingerprint);
     if (!known.is_read() && (record.is_read() || known.fingerprint.token != journal_.get_token()))

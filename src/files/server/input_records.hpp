@@ -20,7 +20,9 @@ struct InputRecord {
   Fingerprint fingerprint{};  ///< Only its token is set unless the file was read.
   bool has_appeared = false;  ///< One process has seen it absent, and later present.
   bool is_declared = false;
-  bool is_only_executed = false;  ///< Every use of its content is an InputUse::execution. Not encoded.
+  bool is_only_executed = false;    ///< Every use of its content is an InputUse::execution. Not encoded.
+  bool is_read_by_program = false;  ///< In this process. Not encoded.
+  bool is_from_checkpoint = false;  ///< Not encoded.
 
   [[nodiscard]] bool is_absent() const { return absent_position != max_position; }
   [[nodiscard]] bool is_present() const { return present_position != max_position; }
@@ -77,6 +79,7 @@ class InputRecords {
  public:
   /// Returns the original at a path, even if the run has replaced it since.
   using OriginalLookup = std::function<FileState(const std::string& path)>;
+  using PathPredicate = std::function<bool(const std::string& path)>;
 
   /// With `has_other_machines`, a large file on a local disk is hashed as a whole.
   InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
@@ -115,7 +118,9 @@ class InputRecords {
   [[nodiscard]] bool was_absent_elsewhere(const std::string& path) const;
 
   /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
-  void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume, bool is_legacy_branch = false);
+  /// A file that `is_updated_by_tasks` is compared only if code reads it as an input again.
+  void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume, bool is_legacy_branch = false,
+                      const PathPredicate& is_updated_by_tasks = {});
   /// Whether every file that an earlier invocation has read still exists.
   [[nodiscard]] bool has_all_inputs() const;
   /// Returns an empty text if this process has seen nothing new since the last call. Throws RetryRequest while a
@@ -161,6 +166,8 @@ class InputRecords {
   void require_logged_inputs();
   /// Whether a comparison with the checkpoint's record of `path` covers the whole content.
   [[nodiscard]] bool has_comparable_record(const std::string& path) const;
+  /// Whether the two records of `path` may differ because tasks of this epoch update the file on several nodes.
+  bool is_shared_by_tasks(const std::string& path, const InputRecord& known, const InputRecord& record);
   void verify_logged_read(const std::string& path, const InputRecord& record);
   void verify_fingerprint(const std::string& path, const InputRecord& record, InputRecord& known, bool may_have_grown);
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
