@@ -45,7 +45,7 @@ launches, in three alternating runs on a machine with a load of about 100. The d
 | Without a result | 43.6, 53.4, 38.5 ns | 37.2, 33.7, 43.9 ns |
 | With a result | 124, 146, 116 ns | 132, 95, 133 ns |
 
-Each node of a larger run has a thread that wakes 50 times a second. Neither that nor the drain before a command was timed.
+Each node of a larger run has a thread that wakes 50 times a second. The drain before a command was not timed. The [timers are aligned](bug-service-threads-stall-local-nodes.md), so that local nodes wake together.
 
 ## Evidence
 

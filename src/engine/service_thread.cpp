@@ -8,10 +8,16 @@
 namespace reprise {
 namespace {
 
-/// Each sample preempts a worker for a few microseconds.
+/// Each sample preempts a worker for tens of microseconds.
 constexpr auto program_check_interval = std::chrono::milliseconds(20);
 /// The program gets a failure at its next call. If it makes none for this long, it may be waiting for another node.
 constexpr auto failure_report_delay = std::chrono::seconds(2);
+
+/// The nodes on a machine share the clock, so they are preempted together. Otherwise each would stall all of them.
+Duration get_time_until_check() {
+  const Duration timeout = program_check_interval - get_system_clock().get_time() % program_check_interval;
+  return timeout < program_check_interval / 2 ? timeout + program_check_interval : timeout;
+}
 
 }  // namespace
 
@@ -27,7 +33,7 @@ void ServiceThread::watch_program(const std::stop_token& stop) {
     return condition.wait_for(lock, stop, timeout, [&] { return stop.stop_requested(); });
   };
   std::optional<std::string> failure;
-  while (!failure && !is_stopped_after(program_check_interval)) {
+  while (!failure && !is_stopped_after(get_time_until_check())) {
     const Duration start_time = get_system_clock().get_time();
     stream_.service_lock.use_if_abandoned([&] {
       try {
