@@ -19,8 +19,9 @@ constexpr const char* history_program = REPRISE_BINARY_DIRECTORY "/test-bin/hist
 class HistoryTest : public ::testing::TestWithParam<Arguments> {
  protected:
   CommandResult run_program(const Arguments& options, const Arguments& arguments) {
-    const Arguments launcher{get_program_path("reprise"), "run", "--workers", "1", "--run-directory", "run",
-                             "--checkpoint-interval",     "0"};
+    const Arguments launcher{
+        get_program_path("reprise"), "run", "--workers", "1", "--run-directory", "run", "--checkpoint-interval",
+        checkpoint_interval};
     return run_command(concatenate(concatenate(concatenate(launcher, GetParam()), options),
                                    concatenate({"--", history_program}, arguments)),
                        default_timeout, directory.get_path());
@@ -56,6 +57,7 @@ class HistoryTest : public ::testing::TestWithParam<Arguments> {
   }
 
   TemporaryDirectory directory;
+  std::string checkpoint_interval = "3600";  ///< 0 also turns off the final checkpoint.
 };
 INSTANTIATE_TEST_SUITE_P(, HistoryTest, ::testing::Values(Arguments{"--sequential"}, Arguments{"--nodes", "3"}),
                          [](const auto& info) { return info.index == 0 ? "Sequential" : "ThreeNodes"; });
@@ -158,6 +160,7 @@ TEST_P(HistoryTest, ResumeRebuildsTheLostCopiesOfANamedCheckpoint) {
 }
 
 TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
+  checkpoint_interval = "0";
   expect_output_from(1, {}, {"40", "large", "loop-state", "request-end"});
   // The reads before the loop and in two iterations have 3 MiB, and the fields less than that.
   EXPECT_LT(get_stored_bytes(), 7 << 20);
@@ -169,6 +172,7 @@ TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
 }
 
 TEST_P(HistoryTest, WaitLogWithoutACheckpointLeavesNoFile) {
+  checkpoint_interval = "0";
   expect_output_from(1, {}, {"10", "large"});
   EXPECT_TRUE(!exists(directory / "run/node-0/checkpoints") || get_stored_bytes() < 4096);
 }
