@@ -25,6 +25,16 @@ namespace {
 
 constexpr int max_link_count = 40;  ///< As in the kernel.
 
+/// As std::filesystem::weakly_canonical(), which throws if `absolute_path` is moved after it has tested for it.
+Path canonicalize_existing_part(const Path& absolute_path) {
+  std::error_code error;
+  Path result = canonical(absolute_path, error);
+  if (!error) return result;
+  if (error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory)
+    throw std::system_error(error, "cannot resolve " + absolute_path.string());
+  return (canonicalize_existing_part(absolute_path.parent_path()) / absolute_path.filename()).lexically_normal();
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(const Path& path, int flags, mode_t permissions)
@@ -146,15 +156,15 @@ class SystemDisk final : public Disk {
                                    status.stx_btime.tv_sec, status.stx_btime.tv_nsec)};
   }
   Path resolve_path(const Path& path) override {
-    Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(get_base_directory() / path));
-    // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
+    Path target = canonicalize_existing_part(std::filesystem::absolute(get_base_directory() / path));
+    // That stops at a link whose target does not exist, and rename() would replace that link.
     for (int link_count = 0;; ++link_count) {
       Path link = target;
       while (!std::filesystem::exists(symlink_status(link))) link = link.parent_path();
       if (!is_symlink(link)) return target;
       if (link_count == max_link_count) throw std::system_error(ELOOP, std::generic_category(), path.string());
       const Path link_target = link.parent_path() / read_symlink(link);
-      target = weakly_canonical(link == target ? link_target : link_target / target.lexically_relative(link));
+      target = canonicalize_existing_part(link == target ? link_target : link_target / target.lexically_relative(link));
     }
   }
   Path resolve_file(const Path& path) override {

@@ -5,6 +5,7 @@
 
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "platform/cpu_quota.hpp"
 #include "support/temporary_directory.hpp"
@@ -33,6 +34,19 @@ TEST(CpuQuotaTest, IsTheStrictestAmongAncestorsAndVersions) {
   EXPECT_EQ(read_cpu_quota(root.get_path()), 6);
   write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "10000\n");
   EXPECT_EQ(read_cpu_quota(root.get_path()), 1);
+}
+
+TEST(DiskTest, ResolvesAPathThatIsBeingMoved) {
+  const testing::TemporaryDirectory directory;
+  const Path path = canonical(directory.get_path()) / "store";
+  create_directory(path);
+  const std::jthread mover([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      rename(path, directory / "archive");
+      rename(directory / "archive", path);
+    }
+  });
+  for (int count = 0; count < 20000; ++count) ASSERT_EQ(get_system_disk().resolve_path(path), path);
 }
 
 TEST(DiskTest, ReadsWhatWasWrittenAtOffsets) {
