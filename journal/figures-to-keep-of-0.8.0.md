@@ -10,6 +10,9 @@ A star marks a second series of 4 to 13 pairs, after the [fix of the service thr
 | --- | --- | --- | --- |
 | `dunmere` replayed, explicit and implicit, %; 2 nodes of a busy machine | 99.99 | 99.998, as recorded | 99.998, 99.998 |
 | Replayed with wet/dry changes, %; likewise | 99 | 99.93, as recorded | 99.93 |
+| Analyzed for a changed call among 30,400 and 304,000; likewise | 100 | 48, 121 | 48, 121 |
+| Memory after 200,000 steps of 64 tiles over that at step 2,000; likewise | 1.05 | 1.05, 1.06 | **1.06, 1.08, 1.13** |
+| The time of a step in those runs, which the machine's load dominates | 1.05 | 0.47, 0.74 | 0.28, 0.94, 1.25 |
 | Period of 2 million launches | 99% in 650 MiB | 100% in 646 | 100% in 647 |
 | Loops of varying length, % | 97 | 99.98 | 99.98 |
 | Slowest step over the first, `halo 1` | 3 | 1.0 | 1.0 |
@@ -52,6 +55,7 @@ A star marks a second series of 4 to 13 pairs, after the [fix of the service thr
 
 - **Small messages over TCP,** by 20 and 31%. That is 3 µs for each of a round's 2 halos, and 5 µs for each of its 4 stages. [Encryption](frame-encryption.md), which fixes a bug, was measured at 3 µs a message. We did not time it by itself here.
 - **The start-up of 1,000 nodes,** by 9% in two pairs. The cause was not searched.
+- **The memory of a long run** ends at 33.5 MB instead of 32.5. Both builds miss the floor. The cause was not searched.
 - **An analyzed task,** by 3%, and **halos with a task,** by 2%, which was measured before the fix of the service threads.
 
 Not measured: replay while tiles move, the fault counts, the other uneven loads, the large ocean step, and the figures on failures, large states, drains and histories.

@@ -40,5 +40,6 @@ Microseconds for a round, in 10 or 11 rounds of runs under 1 s.
 | 4 x 4 | 4.9 (4.2-5.8) | 4.6 (3.6-5.7) | 4.2 (3.6-5.3) | 3.3 (3.0-3.7) |
 | 1 x 16 | 7.9 (7.3-9.3) | 3.6 (3.0-4.5) | 3.7 (2.9-4.8) | 6.9 (5.7-8.4) |
 
-In three alternating pairs of 10 to 12 s, 16 x 2 took **6.12 µs (5.84-6.18) against 7.09 (6.93-7.51), or 0.84.** The target of 1.0 is met.
+In three alternating pairs of 10 to 12 s, 16 x 2 took **6.12 µs (5.84-6.18) against 7.09 (6.93-7.51), or 0.84.**
+With all changes, on another machine, it took 6.49 (6.36-6.56) against 7.31 (7.17-7.42), or 0.89. The target of 1.0 is met.
 On 4 x 4, the selector loses a part of the gain in these runs of 0.3 s. We did not time longer ones.

@@ -43,3 +43,8 @@ A stolen task fetches its tile from another core's caches, and the tile's next t
 
 The delay of 100 µs applies only where it gained: on one node, to tasks of 10 µs or more on grid tiles, with at most two tiles for each worker. A grid's tiles are about equal.
 A grid program with so few tiles and an uneven load may lose 5%, as the stand-ins above did. The other variants are not kept.
+
+## Result
+
+In six alternating pairs of 11 to 14 s with equal checksums, a step took **5.01 ms (4.80-5.78) against 0.5.0's 5.48 (5.00-5.64).** The median of the pairs' ratios is 0.94, and two pairs were above 1.
+So the median meets the target of 1.0. Beside 0.7.0, nine pairs of 3 s gave 0.97 (quartiles 0.92-0.98).
