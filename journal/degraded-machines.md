@@ -75,6 +75,9 @@ disk could blame a node. In the simulator, two disks with an fsync of 0.5 s stay
 **A test was wrong.** The schedule `degraded` counted its limits from the fault. In the seeds 230, 236 and 599, the next checkpoint began over 30 s later, because the workload has few fragment boundaries.
 A slow disk now has its 55 s from the start of a snapshot, and a checkpoint has 20 s from the end of its snapshot, instead of 25 or 30 s in all. The wait for a snapshot has 90 s.
 
+**Checks.** The seeds 0 to 9,999 of `degraded` all finish with the right result. Only 7038 fails a check: the coordinator's link flaps, two children find it silent and leave, and spares take their ranks before
+it is excluded. They are not excluded themselves, so that costs two restarts and no capacity. A resize from 82 to 205 local nodes on 8 cores, with 16 MB of fields, took 5 s with one stall of 1.7 s.
+
 ### Why a handover still stalls
 
 `gray-handover-stalls-run` stalls for 16.5 s. Each node sends 21 MB at 2.5 MB/s, and a new rank then loads 8 MB.
@@ -92,4 +95,4 @@ A slow disk now has its 55 s from the start of a snapshot, and a checkpoint has 
 4. The older special cases stay, because the link test does not cover them. `excluded_nodes` handles one cut link, which passes the tests with the other partners, and local runs. `Coordinator::choose_suspect`
    handles a coordinator whose epochs end before a verdict. As kinds of `Degradation`, they would at least get a test before their return.
 5. An idle spare with a slow link is found only once it has a rank. A test before the promotion would save that restart.
-6. Ranks 1 and 2 still depose a coordinator that only they cannot hear, because they start the succession themselves.
+6. Ranks 1 and 2 still depose a coordinator that only they cannot hear, because they start the succession themselves. A child that leaves a flapping coordinator loses its rank to a spare (seed 7038).
