@@ -120,6 +120,7 @@ A copy of the harness logged every wait that took over a third of its timeout. T
 | --- | --- | --- | --- |
 | `Promises.HoldOutsideTasksWithFormerCoordinators` | 1 of 2 suites; 0 of 60 alone | [A wrong mode after a second takeover](bug-former-coordinator-restores-old-modes.md) | Fixed in the file layer |
 | lab-moved-history-stops-run | None in these runs; then 1 of 1 `.ci/run` and 2 of 10. The likeliest cause of the refusal | [A race in the resolution of a path](bug-moved-history-cannot-be-resolved.md) | Fixed in `Disk::resolve_path` |
+| `StandardOutput.IsRewoundByAFallbackToAnEarlierCheckpoint` | That `.ci/run`; its cause is newer than the refusal | [An empty journal](bug-interrupted-journal-refuses-resume.md) | Fixed in `VersionJournal` |
 | `FortranRecovery.StandardOutputAppearsOnce` | 1 of 2 suites | It expects the requested checkpoint, and a slow run had an automatic one after it | Those are off, as in `LocalRun.RestartsFromTheBeginningBeforeTheFirstCheckpoint`, which assumed the same |
 | stress-rotated-files-growth | 1 of 2 suites, by its timeout of 70 s | ext4 without a journal scans the recently deleted inodes for each new file | It runs on tmpfs: 30 s instead of 61 to 86 |
 | stress-repeated-listing-growth | None, but 78 and 85 of its 100 s | Since listings show true inode numbers, each of its 3 million entries took five system calls | One call for an unchanged file: 54 s |

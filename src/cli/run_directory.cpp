@@ -139,13 +139,7 @@ Path get_journal_parent_directory(const RunOptions& options) {
 
 /// Throws if the journal in `directory` is another user's, or a copy by such a user, which has none of its files.
 void check_journal_files(const Path& directory) {
-  const auto lacks_files = [&] {
-    std::error_code error;
-    return fs::is_empty(directory, error) || error == std::errc::permission_denied;
-  };
-  if (!lacks_files()) return;
-  get_system_clock().sleep_for(std::chrono::seconds(1));  // Another node may be creating it.
-  if (!lacks_files()) return;
+  if (std::error_code error; !fs::is_empty(directory, error) && error != std::errc::permission_denied) return;
   throw std::invalid_argument(fmt::format(
       "cannot resume: {} is empty or unreadable, as in another user's case or a copy of it, and had the earlier "
       "versions of the run's files. Copy the case after its owner has run chmod -R g+rX on it, or pass "

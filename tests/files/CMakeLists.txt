@@ -5,6 +5,7 @@ foreach(program action_program launch_context_program)
 endforeach()
 reprise_add_test(files_test SOURCES existing_files_test.cpp files_test.cpp repeated_setup_test.cpp separate_disks_test.cpp
                  epoch_tree_test.cpp launch_context_test.cpp namespace_test.cpp output_order_test.cpp path_history_test.cpp
+                 version_journal_test.cpp
                  ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
                  DEPENDS reprise_cli action_program launch_context_program LABEL sanitize PROCESSORS 2 COST 35)
 target_link_libraries(files_test PRIVATE reprise_file_server)

@@ -107,6 +107,18 @@ void replace_path(const Path& path, const std::function<void(const Path&)>& crea
   if (error) remove(temporary_path, error);
 }
 
+/// Returns false if `directory` exists. It is never empty, since a resume takes that for a copy of an unreadable one.
+bool create_journal_directory(const Path& directory) {
+  std::error_code error;
+  if (exists(directory, error)) return false;
+  const Path temporary_path = fmt::format("{}.{:08x}", directory.string(), std::random_device()());
+  // The kept files may come from a private directory.
+  const bool is_created = mkdir(temporary_path.c_str(), 0700) == 0 && std::ofstream(temporary_path / location_name) &&
+                          rename(temporary_path.c_str(), directory.c_str()) == 0;
+  if (!is_created) remove_all(temporary_path, error);
+  return is_created;
+}
+
 /// Notices that the case or the run directory has been copied or moved.
 void update_location(const Path& home_directory, const Path& working_directory) {
   const Location location = read_location(home_directory);
@@ -165,7 +177,7 @@ void create_link(const Path& home_directory, const Path& working_directory) {
   std::error_code error;
   const bool has_entries = exists(home_directory / entries_name, error);
   if (!has_entries && !are_on_same_mount(home_directory / entries_name, link)) {
-    mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
+    create_journal_directory(link);  // Other nodes may share the working directory, but not the run directory.
     return;
   }
   create_symlink(home_directory, link, error);
@@ -249,8 +261,7 @@ void VersionJournal::open_directory() {
   if (!directory_.empty()) return;
   std::error_code error;
   fs::create_directories(home_directory_.parent_path(), error);
-  // The kept files may come from a private directory.
-  if (mkdir(home_directory_.c_str(), 0700) == 0) remove_journals(home_directory_.parent_path(), home_directory_);
+  if (create_journal_directory(home_directory_)) remove_journals(home_directory_.parent_path(), home_directory_);
   check_ownership(home_directory_, working_directory_);
   create_link(home_directory_, working_directory_);
   const Path link = get_link_path(home_directory_, working_directory_);
