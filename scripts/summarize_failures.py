@@ -8,7 +8,7 @@ from typing import NamedTuple
 from xml.etree import ElementTree
 
 # The lines that GoogleTest, check.py and make print after every failure.
-BOILERPLATE = re.compile(r"\[[-= A-Z]{10}\]|\d+ FAILED TEST|\d+ of \d+ cases have|make(\[\d+\])?: ")
+BOILERPLATE = re.compile(r"\[[-= A-Z]+\]|\d+ FAILED TEST|\d+ of \d+ cases have|make(\[\d+\])?: ")
 
 
 class Failure(NamedTuple):
