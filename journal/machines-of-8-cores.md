@@ -15,3 +15,7 @@ The slowest machine sets the rate, and 100 have four times as many episodes of s
 4. What does the bare program need at full size, on all machines and on the best ones?
 5. Where does the runtime's time go there? Do replacements keep up with the episodes, and do the empty machines still delay reductions and checkpoints?
 6. What are the ratios to 0.7.0 in three alternating pairs? Decided beforehand: the new build runs first, machine 23 is paused at second 35, and every run is reported.
+
+## Question for 64 cores
+
+7. Has the small job become slower than with 0.7.0, on 64 machines of one core or on 8 of 8 cores? Neither shape was used to develop the changes.

@@ -25,8 +25,6 @@ constexpr int transition_window_count = 2;
 constexpr double trial_task_share = 1.0 / 3;
 /// The share of the nodes that a trial keeps.
 constexpr double max_kept_node_share = 0.6;
-/// In a second. A run that waits only for halos has gained nothing: see journal/critical-path-of-a-step.md.
-constexpr double min_reduction_rate = 10;
 /// Nodes that are busier than this do not mostly wait. It also ends a selection.
 constexpr double max_busy_share = 0.75;
 /// It doubles with each use.

@@ -26,6 +26,10 @@ class NodeSelector {
   /// Bounds the memory that a node needs for the tiles of others, and the time of the migration.
   static constexpr double max_field_bytes_per_worker = 128e6;
 
+  /// In a second. A run that waits only for halos has gained nothing from a trial: see
+  /// journal/critical-path-of-a-step.md.
+  static constexpr double min_reduction_rate = 10;
+
   explicit NodeSelector(std::uint32_t node_count);
 
   /// Returns a new tile map if the selection has changed, or if tiles with work are on other nodes. The Balancer must

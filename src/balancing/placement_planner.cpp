@@ -30,9 +30,10 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
                                                     const NodeSelector::Fields& fields) {
   if (std::exchange(should_skip_window_, false)) return std::nullopt;
   steal_policy_.add_window(window, selector_.get_selected_nodes(), !has_planned_ && !balancer_->has_model());
-  if (!has_planned_ && steal_policy_.has_uneven_steal()) adopt_selection(tile_map, fields);
-  const bool may_start_trial = !is_avoiding_steal_ && !steal_policy_.has_uneven_steal();
-  std::optional<TileMap> target = selector_.add_window(window, tile_map, fields, may_start_trial);
+  prefers_trials_ |= window.nodes[0].worker_count == 1 && static_cast<double>(window.critical_reduction_count) >
+                                                              NodeSelector::min_reduction_rate * window.elapsed_seconds;
+  if (!has_planned_ && is_steal_policy_active()) adopt_selection(tile_map, fields);
+  std::optional<TileMap> target = selector_.add_window(window, tile_map, fields, !is_steal_policy_active());
   if (target) {
     balancer_.emplace();
     has_planned_ = is_selection_migrating_ = true;
@@ -45,7 +46,7 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
   is_selection_migrating_ = should_skip_window_ = target.has_value();
   if (target) {
     steal_policy_.reset_losses();
-  } else if (!moves.empty() && (steal_policy_.is_calibrated() || !steal_policy_.has_uneven_steal())) {
+  } else if (!moves.empty() && (steal_policy_.is_calibrated() || !is_steal_policy_active())) {
     target = selector_.apply_moves(tile_map, std::move(moves));
   }
   has_planned_ |= target.has_value();
@@ -103,7 +104,7 @@ std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow&
 
 std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields) {
   const std::vector<std::uint32_t> old_nodes = selector_.get_selected_nodes();
-  if (!is_avoiding_steal_ && !steal_policy_.has_uneven_steal()) return std::nullopt;
+  if (!is_steal_policy_active()) return std::nullopt;
   auto nodes = steal_policy_.choose_other_count(old_nodes, fields.bytes, tile_map.get_version() == 0);
   if (std::optional<TileMap> target = nodes ? balancer_->partition_tiles(tile_map, *nodes) : std::nullopt) {
     selector_.set_selected_nodes(*nodes);

@@ -27,12 +27,18 @@ class PlacementPlanner {
   void adopt_selection(const TileMap& tile_map, const NodeSelector::Fields& fields);
   /// A tile count without an assignment has blocks on all nodes. This gives it the homes of the largest one that has.
   static std::optional<TileMap> place_new_tile_counts(const LoadWindow& window, const TileMap& tile_map);
+  [[nodiscard]] bool is_steal_policy_active() const {
+    return is_avoiding_steal_ || (!prefers_trials_ && steal_policy_.has_uneven_steal());
+  }
   std::optional<TileMap> avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields);
 
   NodeSelector selector_;
   StealPolicy steal_policy_;
   std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
   bool has_planned_ = false;
+  /// Machines of one core wait for reductions. A trial leaves so few that a reduction takes two hops, which gains more
+  /// than the selection of the StealPolicy.
+  bool prefers_trials_ = false;
   bool is_avoiding_steal_ = false;       ///< The StealPolicy has left nodes empty.
   bool is_selection_migrating_ = false;  ///< The last tile map is not the balancer's.
   bool should_skip_window_ = false;      ///< It has a migration, and tasks of the replaced nodes.

@@ -25,7 +25,7 @@ constexpr double root_share = 0.05;
 /// The empty nodes that must be as good as the selected ones, for each of those.
 constexpr double reserve_share = 0.12;
 /// Of the predicted time, for a new partition.
-constexpr double min_partition_gain = 0.12;
+constexpr double min_count_gain = 0.12;
 /// From a machine with steal time.
 constexpr double migration_bytes_per_second = 75e6;
 constexpr double migration_fixed_seconds = 0.1;
@@ -150,9 +150,9 @@ std::optional<StealPolicy::Nodes> StealPolicy::choose_other_count(const Nodes& s
   // Without steal time, the Balancer may as well have all nodes.
   if (!has_uneven_steal()) {
     best_count = nodes.size();
-    gain = min_partition_gain;
+    gain = min_count_gain;
   }
-  if (best_count == selected.size() || gain < min_partition_gain) gain = 0;
+  if (best_count == selected.size() || gain < min_count_gain) gain = 0;
   const double bytes = partition_cost_factor * field_bytes / static_cast<double>(best_count);
   if (!add_loss(count_loss_seconds_, gain, bytes) && !(is_first_map && gain > 0)) return std::nullopt;
   nodes.resize(best_count);

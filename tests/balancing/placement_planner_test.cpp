@@ -10,9 +10,11 @@ namespace {
 /// A square grid of tiles on machines of 8 cores that run in lock step. Steal time slows a machine's tasks and frames.
 class StealCluster {
  public:
-  static constexpr std::uint32_t node_count = 24, worker_count = 8, side = 32, tile_count = side * side;
+  static constexpr std::uint32_t node_count = 24, side = 32, tile_count = side * side;
 
   std::vector<double> steal_shares = std::vector<double>(node_count);
+  std::uint32_t worker_count = 8;
+  double reductions_per_step = 0;
   double tile_seconds = 4e-4;
   double latency_seconds = 0.003;
   bool has_high_latency = true;
@@ -58,6 +60,7 @@ class StealCluster {
   LoadWindow measure_window() {
     const auto step_count = static_cast<float>(window_seconds / get_step_seconds());
     LoadWindow window{static_cast<std::uint64_t>(tile_count * step_count), window_seconds};
+    window.critical_reduction_count = static_cast<std::uint64_t>(reductions_per_step * step_count);
     for (std::uint32_t node = 0; node < node_count; ++node)
       window.nodes.push_back({{.node = node, .worker_count = worker_count, .elapsed_seconds = window_seconds}});
     const auto get_id = [](std::uint32_t tile) { return get_tile_id(tile, tile_count); };
@@ -156,6 +159,16 @@ TEST(PlacementPlanner, GivesARemovedSlowNodeNoTilesAsAReplacement) {
   cluster.run_for(8);
   EXPECT_FALSE(cluster.list_homes().contains(slow_node));
   EXPECT_EQ(cluster.get_max_steal_share(), 0);
+}
+
+TEST(PlacementPlanner, TriesFewerMachinesOfOneCoreForReductionsDespiteStealTime) {
+  StealCluster cluster = create_cluster_with_steal_time();
+  cluster.worker_count = 1;
+  cluster.reductions_per_step = 1;
+  cluster.tile_seconds = 1e-5;
+  cluster.fields.bytes = 1e8;
+  cluster.run_for(3);
+  EXPECT_EQ(cluster.list_homes().size(), 9U);
 }
 
 TEST(PlacementPlanner, KeepsTheSelectionOfARestoredMap) {
