@@ -81,7 +81,7 @@ void CollectiveTuner::find_empty_nodes() {
   if (empty_nodes == traits_.empty_nodes) return;
   traits_.empty_nodes = std::move(empty_nodes);
   collectives_.choose_critical_patterns(traits_);
-  if (!traits_.has_high_latency) return;
+  if (!traits_.are_frames_cheap()) return;
   messenger_.take_transfer_counts();
   next_call_count_ = collectives_.get_call_count() + refit_call_count;
 }

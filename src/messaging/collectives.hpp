@@ -46,6 +46,7 @@ class Collectives {
     tree_ = std::make_shared<NodeTree>(layout_.node_index, parents);
   }
   void choose_critical_patterns(const MachineTraits& traits) {
+    are_frames_cheap_ = traits.are_frames_cheap();
     all_reducer_.set_patterns(choose_reduction_pattern(layout_, traits),
                               choose_reduction_pattern(layout_, traits, true));
   }
@@ -91,6 +92,7 @@ class Collectives {
   std::shared_ptr<const NodeTree> control_tree_;
   std::shared_ptr<const NodeTree> tree_ = control_tree_;
   std::uint64_t call_count_ = 0;
+  bool are_frames_cheap_ = false;
   std::array<std::optional<FutureReference>, 4> recent_results_;  ///< A ring, of reductions that suit the AllReducer.
   std::uint64_t recent_result_count_ = 0;
   Messenger& messenger_;

@@ -30,8 +30,8 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, const Machine
   if (node_count <= max_fan_out * max_fan_out) {
     // A group's root handles a frame for each member and for each group, so both counts are about equal.
     std::uint32_t group_size = compute_square_root_ceiling(node_count);
-    const bool is_wide = traits.has_very_high_latency && traits.are_all_spinning;
-    if (traits.has_high_latency && node_count <= (is_wide ? max_wide_star_node_count : max_star_node_count))
+    if (traits.has_high_latency &&
+        node_count <= (traits.are_frames_cheap() ? max_wide_star_node_count : max_star_node_count))
       group_size = node_count <= max_root_count ? 1 : node_count;
     for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = node - node % group_size;
     return parents;
@@ -42,9 +42,11 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, const Machine
   return parents;
 }
 
-/// The empty nodes are often the slowest machines, so they are leaves of the others, unless those are very few.
+/// The empty nodes are often the slowest machines. If frames are cheap, they are leaves of the others. Otherwise they
+/// form one subtree of node 0, of at most three levels, and node 0 is a root even if it is empty.
 std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const MachineTraits& traits) {
-  const std::vector<std::uint32_t>& empty_nodes = traits.empty_nodes;
+  std::vector<std::uint32_t> empty_nodes = traits.empty_nodes;
+  if (!traits.are_frames_cheap()) std::erase(empty_nodes, 0);
   std::vector<std::uint32_t> other_nodes;
   for (std::uint32_t node = 0; node < node_count; ++node) {
     if (!std::ranges::binary_search(empty_nodes, node)) other_nodes.push_back(node);
@@ -52,14 +54,20 @@ std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const Ma
   const std::vector<std::uint32_t> forest = choose_forest(other_nodes.size(), traits);
   std::vector<std::uint32_t> parents(node_count);
   for (std::size_t index = 0; index < forest.size(); ++index) parents[other_nodes[index]] = other_nodes[forest[index]];
-  const std::size_t fan_out = std::max<std::size_t>(max_fan_out, compute_square_root_ceiling(empty_nodes.size()));
-  const std::size_t direct_count = fan_out * other_nodes.size();
-  for (std::size_t index = 0; index < empty_nodes.size(); ++index) {
+  if (traits.are_frames_cheap() && empty_nodes.size() <= max_fan_out * other_nodes.size() &&
+      other_nodes.size() <= max_fan_out * max_fan_out) {
     // The first of the other nodes is a root, and has the most frames.
-    parents[empty_nodes[index]] = index < direct_count
-                                      ? other_nodes[other_nodes.size() - 1 - index % other_nodes.size()]
-                                      : empty_nodes[index % direct_count];
+    for (std::size_t index = 0; index < empty_nodes.size(); ++index)
+      parents[empty_nodes[index]] = other_nodes[other_nodes.size() - 1 - index % other_nodes.size()];
+    return parents;
   }
+  const std::uint32_t fan_out = compute_square_root_ceiling(empty_nodes.size());
+  // Node 0 sends its values to its parent, which must not be an empty node.
+  const std::size_t first_index = !empty_nodes.empty() && empty_nodes[0] == 0 ? 1 : 0;
+  if (first_index == 1) parents[0] = other_nodes.front();
+  const std::span subtree = std::span(empty_nodes).subspan(first_index);
+  for (std::size_t index = 0; index < subtree.size(); ++index)
+    parents[subtree[index]] = index == 0 ? other_nodes.front() : subtree[(index - 1) / fan_out];
   return parents;
 }
 

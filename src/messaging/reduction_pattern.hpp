@@ -34,6 +34,8 @@ struct MachineTraits {
   /// The nodes that have no tile other than that of a one-tile partition, in ascending order. Never all of them.
   std::vector<std::uint32_t> empty_nodes{};
 
+  /// Whether a node's idle cores send dozens of frames in the time of one hop. Hops then count, and frames do not.
+  [[nodiscard]] bool are_frames_cheap() const { return has_very_high_latency && are_all_spinning; }
   /// Node 0 runs the tasks of one-tile partitions, so it may have values although it is empty.
   [[nodiscard]] bool can_omit(std::uint32_t node) const {
     return node != 0 && std::ranges::binary_search(empty_nodes, node);

@@ -198,8 +198,11 @@ TEST(ReductionPattern, HasOneRootForMachinesOfSeveralCoresAndAVeryHighLatency) {
 }
 
 TEST(ReductionPattern, MakesEmptyNodesLeavesUnlessTheOthersAreVeryFew) {
-  for (const auto& [node_count, owner_count] : {std::pair(100U, 40U), {1000, 400}, {1000, 1}, {1000, 20}}) {
-    MachineTraits traits{.has_high_latency = true, .empty_nodes = std::vector<std::uint32_t>(node_count - owner_count)};
+  for (const auto& [node_count, owner_count] : {std::pair(100U, 40U), {1000, 200}, {1000, 1}, {1000, 20}}) {
+    MachineTraits traits{.are_all_spinning = true,
+                         .has_high_latency = true,
+                         .has_very_high_latency = true,
+                         .empty_nodes = std::vector<std::uint32_t>(node_count - owner_count)};
     std::iota(traits.empty_nodes.begin(), traits.empty_nodes.end(), 0);
     EXPECT_LE(count_hops_and_messages(node_count, traits).second, 2 * 32U);
     if (owner_count < 40) continue;
@@ -340,10 +343,11 @@ void reduce_values_of_node_0(Node& node) {
   }
 }
 
-ClusterConfig create_config_with_empty_nodes() {
+ClusterConfig create_config_with_empty_nodes(bool are_frames_cheap = false) {
   ClusterConfig config = create_config(8);
-  config.max_message_delay = std::chrono::microseconds(200);
-  config.configure_node = [](NodeContext& context) {
+  config.max_message_delay = std::chrono::microseconds(are_frames_cheap ? 600 : 200);
+  config.configure_node = [are_frames_cheap](NodeContext& context) {
+    context.options.may_spin |= are_frames_cheap;
     context.choose_tile_map = [generator = std::mt19937(1)](TileMap map) mutable -> std::optional<TileMap> {
       if (generator() % 4 != 0) return std::nullopt;
       const std::uint32_t first_node = generator() % 7;
@@ -361,7 +365,12 @@ TEST(ReductionPattern, OfBlockingReductionsIncludesTheValuesOfEmptyNodes) {
 }
 
 TEST(ReductionPattern, IncludesTheValuesOfASingleTileOnAnEmptyNode0) {
-  check_against_sequential(create_config_with_empty_nodes(), reduce_values_of_node_0);
+  for (const bool are_frames_cheap : {false, true})
+    check_against_sequential(create_config_with_empty_nodes(are_frames_cheap), reduce_values_of_node_0);
+}
+
+TEST(ReductionPattern, IncludesTheValuesOfEmptyNodesThatAreLeaves) {
+  check_against_sequential(create_config_with_empty_nodes(true), reduce_values_of_empty_nodes);
 }
 
 TEST(ReductionPattern, IsNeverTunedInAReduceCall) {
