@@ -67,11 +67,11 @@ INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
                          split_seeds({"attrition", "membership"}, 40, 5), format_range_name);
-INSTANTIATE_TEST_SUITE_P(DegradedSchedule, ClusterSimulationScheduleTest, split_seeds({"degraded"}, 30, 5),
-                         format_range_name);
+INSTANTIATE_TEST_SUITE_P(DegradedSchedule, ClusterSimulationScheduleTest,
+                         split_seeds({"degraded", "any_degraded"}, 30, 5), format_range_name);
 // A flapping link first ends the epoch as a cut, for which the machine at its other end is blamed.
-INSTANTIATE_TEST_SUITE_P(FlappingLink, ClusterSimulationScheduleTest, ::testing::Values(SeedRange{"degraded", 936, 1}),
-                         format_range_name);
+INSTANTIATE_TEST_SUITE_P(FlappingLink, ClusterSimulationScheduleTest,
+                         ::testing::Values(SeedRange{"any_degraded", 936, 1}), format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),

@@ -19,11 +19,12 @@ constexpr Duration observation_time = 55s;
 constexpr Duration snapshot_timeout = 90s;
 /// From the end of the snapshot to the acknowledgement.
 constexpr Duration checkpoint_timeout = 20s;
+constexpr std::size_t basic_fault_count = 6;
 
 class DegradationInjector {
  public:
-  DegradationInjector(Simulation& simulation, Random& random, SimulatedCluster& cluster)
-      : simulation_(simulation), random_(random), cluster_(cluster) {}
+  DegradationInjector(Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended)
+      : simulation_(simulation), random_(random), cluster_(cluster), is_extended_(is_extended) {}
 
   void inject_random_degradation() {
     constexpr std::array faults{&DegradationInjector::degrade_one_link,
@@ -35,7 +36,7 @@ class DegradationInjector {
                                 &DegradationInjector::flap_one_link,
                                 &DegradationInjector::throttle_one_machine,
                                 &DegradationInjector::degrade_adjacent_disks};
-    (this->*faults[random_.draw_integer(faults.size())])();
+    (this->*faults[random_.draw_integer(is_extended_ ? faults.size() : basic_fault_count)])();
     simulation_.get_network().restore_links();
     simulation_.get_network().unblock_links();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) get_disk(node).set_sync_delay(0s);
@@ -66,7 +67,14 @@ class DegradationInjector {
       throw std::runtime_error(fmt::format("liveness: no snapshot was taken for {} s", snapshot_timeout / 1s));
   }
 
-  void expect_checkpoint() {
+  void expect_checkpoint(Duration timeout) {
+    if (is_extended_) return expect_checkpoint_after_snapshot();
+    const std::uint64_t position = cluster_.get_status().last_acknowledged_position;
+    if (!wait_until([&] { return cluster_.get_status().last_acknowledged_position > position; }, timeout))
+      throw std::runtime_error(fmt::format("liveness: no checkpoint was acknowledged for {} s", timeout / 1s));
+  }
+
+  void expect_checkpoint_after_snapshot() {
     const std::uint64_t count = cluster_.get_stage_count(Stage::acknowledgement);
     const auto is_acknowledged = [&] { return cluster_.get_stage_count(Stage::acknowledgement) > count; };
     wait_for_snapshot(Stage::snapshot_end, is_acknowledged);
@@ -89,7 +97,7 @@ class DegradationInjector {
   void expect_replacement(NodeId culprit, Duration timeout = observation_time) {
     if (!wait_until([&] { return !has_rank(culprit); }, timeout))
       throw std::runtime_error(fmt::format("liveness: the degraded node {} has kept its rank", culprit));
-    expect_checkpoint();
+    expect_checkpoint(30s);
     for (const NodeId node : active_nodes_) {
       if (node != culprit && !has_rank(node) && !cluster_.get_outcome())
         throw std::runtime_error(fmt::format("the healthy node {} has lost its rank", node));
@@ -114,7 +122,8 @@ class DegradationInjector {
     const NodeId node = draw_active_node();
     cluster_.log(fmt::format("FAULT: the disk of node {} is slow", node));
     get_disk(node).set_sync_delay(random_.draw_duration(4s, 6s));
-    wait_for_snapshot(Stage::snapshot_start, [&] { return !has_rank(node); });  // Until then, the disk delays nothing.
+    // The disk delays nothing until a snapshot.
+    if (is_extended_) wait_for_snapshot(Stage::snapshot_start, [&] { return !has_rank(node); });
     expect_replacement(node);
   }
 
@@ -123,7 +132,7 @@ class DegradationInjector {
     const NodeId node = random_.draw_integer(cluster_.get_node_count() - 1);
     cluster_.log(fmt::format("FAULT: the disks of the nodes {} and {} are slow", node, node + 1));
     for (const NodeId other : {node, node + 1}) get_disk(other).set_sync_delay(500ms);
-    for (int count = 0; count < 3; ++count) expect_checkpoint();
+    for (int count = 0; count < 3; ++count) expect_checkpoint_after_snapshot();
   }
 
   void flap_one_link() {
@@ -171,7 +180,7 @@ class DegradationInjector {
     }
     const std::uint64_t epoch = cluster_.get_status().epoch;
     wait_until([] { return false; }, 30s);
-    expect_checkpoint();
+    expect_checkpoint(25s);
     if (const std::uint64_t count = cluster_.get_status().epoch - epoch; count > 2)
       throw std::runtime_error(fmt::format("a cut between two groups has cost {} epochs", count));
   }
@@ -190,16 +199,25 @@ class DegradationInjector {
   Simulation& simulation_;
   Random& random_;
   SimulatedCluster& cluster_;
+  bool is_extended_;  ///< See inject_any_degradation().
   const std::vector<NodeId> active_nodes_ = cluster_.get_status().active_nodes;
 };
+
+bool degrade_running_cluster(Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended) {
+  if (!cluster.wait_for_stage(Stage::acknowledgement, 2min)) return false;
+  simulation.run_for(random.draw_duration(1s, 5s));
+  DegradationInjector(simulation, random, cluster, is_extended).inject_random_degradation();
+  return true;
+}
 
 }  // namespace
 
 bool inject_degradation(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
-  if (!cluster.wait_for_stage(Stage::acknowledgement, 2min)) return false;
-  simulation.run_for(random.draw_duration(1s, 5s));
-  DegradationInjector(simulation, random, cluster).inject_random_degradation();
-  return true;
+  return degrade_running_cluster(simulation, random, cluster, false);
+}
+
+bool inject_any_degradation(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  return degrade_running_cluster(simulation, random, cluster, true);
 }
 
 }  // namespace reprise::simulation

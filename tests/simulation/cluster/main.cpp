@@ -106,14 +106,26 @@ int main(int argument_count, char** arguments) {
   application.add_option("--count", options.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   application.add_option("--jobs", options.job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
   using reprise::simulation::Schedule;
-  const std::map<std::string, Schedule> schedules{
-      {"mixed", Schedule::mixed},      {"permanent", Schedule::permanent},   {"rollback", Schedule::rollback},
-      {"outage", Schedule::outage},    {"publisher", Schedule::publisher},   {"standby", Schedule::standby},
-      {"slow", Schedule::slow},        {"corruption", Schedule::corruption}, {"output", Schedule::output},
-      {"startup", Schedule::startup},  {"concurrent", Schedule::concurrent}, {"shutdown", Schedule::shutdown},
-      {"rack", Schedule::rack},        {"attrition", Schedule::attrition},   {"membership", Schedule::membership},
-      {"spare", Schedule::spare},      {"churn", Schedule::churn},           {"reclamation", Schedule::reclamation},
-      {"degraded", Schedule::degraded}};
+  const std::map<std::string, Schedule> schedules{{"mixed", Schedule::mixed},
+                                                  {"permanent", Schedule::permanent},
+                                                  {"rollback", Schedule::rollback},
+                                                  {"outage", Schedule::outage},
+                                                  {"publisher", Schedule::publisher},
+                                                  {"standby", Schedule::standby},
+                                                  {"slow", Schedule::slow},
+                                                  {"corruption", Schedule::corruption},
+                                                  {"output", Schedule::output},
+                                                  {"startup", Schedule::startup},
+                                                  {"concurrent", Schedule::concurrent},
+                                                  {"shutdown", Schedule::shutdown},
+                                                  {"rack", Schedule::rack},
+                                                  {"attrition", Schedule::attrition},
+                                                  {"membership", Schedule::membership},
+                                                  {"spare", Schedule::spare},
+                                                  {"churn", Schedule::churn},
+                                                  {"reclamation", Schedule::reclamation},
+                                                  {"degraded", Schedule::degraded},
+                                                  {"any_degraded", Schedule::any_degraded}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--migrations", options.has_migrations,

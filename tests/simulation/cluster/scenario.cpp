@@ -26,6 +26,10 @@ constexpr Duration completion_timeout = 15min;
 /// A candidate repeats its status every 20 s. An older one is left over from an earlier wait.
 constexpr Duration max_status_age = 1min;
 
+bool has_degradations(Schedule schedule) {
+  return schedule == Schedule::degraded || schedule == Schedule::any_degraded;
+}
+
 bool has_random_changes(Schedule schedule) { return schedule == Schedule::membership || schedule == Schedule::churn; }
 
 cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
@@ -63,7 +67,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
     config.target_active_count = 1 + random.draw_integer(config.nodes.size());
     config.checkpoint_interval = random.draw_duration(1s, 4s);
   }
-  if (schedule == Schedule::degraded) {
+  if (has_degradations(schedule)) {
     config.nodes.resize(7 + random.draw_integer(4));
     for (std::size_t node = 0; node < config.nodes.size(); ++node)
       config.nodes[node] = {fmt::format("host{}", node), 7000};
@@ -84,7 +88,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
 /// Draws no random number, so that a seed keeps its faults.
 cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluster::AgentConfig config) {
   // An adaptive timeout takes a stall of a second for a failure.
-  config.is_failure_timeout_adaptive = seed % 2 == 0 && schedule != Schedule::degraded;
+  config.is_failure_timeout_adaptive = seed % 2 == 0 && !has_degradations(schedule);
   config.is_checkpoint_interval_adaptive = seed % 5 == 0;
   if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
   constexpr std::array locations{OutputLocation::automatic, OutputLocation::coordinator, OutputLocation::local};
@@ -95,7 +99,7 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
   const bool has_changes = schedule == Schedule::attrition || schedule == Schedule::reclamation ||
-                           schedule == Schedule::degraded || has_random_changes(schedule);
+                           has_degradations(schedule) || has_random_changes(schedule);
   Workload workload =
       generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
@@ -129,7 +133,7 @@ class Scenario {
                              config_.is_metadata_store_external ? "external" : "own"));
     if ((schedule_ == Schedule::rack || has_random_changes(schedule_)) && random_.draw_chance(0.5))
       assign_failure_domains(random_, cluster_);
-    if (schedule_ == Schedule::degraded) simulation_.get_network().use_fast_links();
+    if (has_degradations(schedule_)) simulation_.get_network().use_fast_links();
     start_run(false);
     inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {
@@ -162,6 +166,7 @@ class Scenario {
     const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
         {Schedule::rollback, &inject_rollback_after_partition},
         {Schedule::degraded, &inject_degradation},
+        {Schedule::any_degraded, &inject_any_degradation},
         {Schedule::rack, &inject_correlated_losses},
         {Schedule::attrition, &inject_attrition},
         {Schedule::spare, &inject_pause_of_spares},
