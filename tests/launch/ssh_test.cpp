@@ -227,7 +227,8 @@ TEST_F(HostFile, KeepsAnEarlierRunThatOnlyTheHostsCanSee) {
   EXPECT_EQ(refused.exit_status, 1);
   EXPECT_THAT(refused.standard_error, HasSubstr("(wave3): " + run_directory.string() + " holds an earlier run"));
   EXPECT_TRUE(exists(marker));
-  EXPECT_EQ(run_command(create_command({"--overwrite"}, {step_program, "3"})).exit_status, 0);
+  const CommandResult overwritten = run_command(create_command({"--overwrite"}, {step_program, "3"}));
+  EXPECT_EQ(overwritten.exit_status, 0) << overwritten;
   EXPECT_FALSE(exists(marker));
 }
 

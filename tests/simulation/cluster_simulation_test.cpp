@@ -50,6 +50,14 @@ std::string format_range_name(const ::testing::TestParamInfo<SeedRange>& test) {
   return test.param.schedule + std::to_string(test.param.first_seed);
 }
 
+// An open bug, which the README lists: healthy children that leave a flapping coordinator lose their ranks.
+TEST(ClusterSimulationOpenBug, AFlappingCoordinatorCostsHealthyNodesTheirRanks) {
+  const auto result = testing::run_command(
+      {simulator_path, "--jobs", "1", "--seed", "7038", "--count", "1", "--schedule", "any_degraded"});
+  EXPECT_NE(result.exit_status, 0) << result;
+  EXPECT_NE((result.standard_output + result.standard_error).find("has lost its rank"), std::string::npos) << result;
+}
+
 class ClusterSimulationScheduleTest : public ::testing::TestWithParam<SeedRange> {};
 
 TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {

@@ -327,7 +327,12 @@ void VersionJournal::try_write_note(const std::string& name, std::uint64_t value
   std::ignore = symlink(std::to_string(value).c_str(), get_note_path(name).c_str());
 }
 
-void VersionJournal::record_success(std::uint64_t epoch) { write_note(get_success_note_name(epoch), 1); }
+void VersionJournal::record_success(std::uint64_t epoch) try {
+  write_note(get_success_note_name(epoch), 1);
+} catch (const std::exception&) {
+  // The first node to exit removes an unused journal from a shared working directory: see unlink_journals().
+  if (directory_ == home_directory_ || read_note(usage_note_name)) throw;
+}
 
 bool VersionJournal::has_succeeded(std::uint64_t epoch) { return read_note(get_success_note_name(epoch)).has_value(); }
 
