@@ -74,8 +74,9 @@ disk could blame a node. In the simulator, two disks with an fsync of 0.5 s stay
 
 **A test was wrong.** The schedule `degraded` counted its limits from the fault. In the seeds 230, 236 and 599, the next checkpoint began over 30 s later, because the workload has few fragment boundaries.
 A slow disk now has its 55 s from the start of a snapshot, and a checkpoint has 20 s from the end of its snapshot, instead of 25 or 30 s in all. The wait for a snapshot has 90 s.
+A [second reader](second-reading-of-the-speed-changes.md) found that weaker, so it applies only to the new schedule `any_degraded`.
 
-**Checks.** The seeds 0 to 9,999 of `degraded` all finish with the right result. Only 7038 fails a check: the coordinator's link flaps, two children find it silent and leave, and spares take their ranks before
+**Checks.** Of the seeds 0 to 9,999 of `any_degraded`, 9,999 finish with the right result. 7038 fails a check, so its result is unknown: the coordinator's link flaps, two children find it silent and leave, and spares take their ranks before
 it is excluded. They are not excluded themselves, so that costs two restarts and no capacity. A resize from 82 to 205 local nodes on 8 cores, with 16 MB of fields, took 5 s with one stall of 1.7 s.
 
 ### Why a handover still stalls
