@@ -42,6 +42,11 @@ add_executable(socket-exchange socket_exchange.cpp)
 target_include_directories(socket-exchange PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(socket-exchange PRIVATE bench_common)
 
+add_executable(tile-exchange tile_exchange/main.cpp tile_exchange/peer_sockets.cpp tile_exchange/phase_runner.cpp
+  tile_exchange/tile_graph.cpp tile_exchange/variant.cpp)
+target_include_directories(tile-exchange PRIVATE .)
+target_link_libraries(tile-exchange PRIVATE reprise_internal coastal_mesh ${metis_library} absl::strings CLI11::CLI11)
+
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)
   add_subdirectory(peers)

@@ -1,16 +1,14 @@
 // Exchanges frames between machines over plain sockets, as a lower bound for the runtime. See docs/benchmarks.md.
 #include <fmt/format.h>
-#include <netdb.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
 #include <numeric>
-#include <thread>
 
-#include "platform/descriptor.hpp"
+#include "common/busy_work.hpp"
+#include "common/sockets.hpp"
 
 namespace reprise {
 namespace {
@@ -28,40 +26,13 @@ struct Settings {
   int work_us = 0;
 };
 
-Descriptor create_socket(int port) {
-  Descriptor socket(check_system_call(::socket(AF_INET, SOCK_STREAM, 0), "cannot create a socket"));
-  const int enabled = 1;
-  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-  const sockaddr_in address{AF_INET, htons(port), {INADDR_ANY}, {}};
-  check_system_call(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "cannot bind");
-  return socket;
-}
-
-bool connect_socket(const Descriptor& socket, const std::string& host, int port) {
-  addrinfo hints{};
-  hints.ai_family = AF_INET;
-  addrinfo* list = nullptr;
-  if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &list) != 0)
-    throw std::runtime_error("cannot resolve " + host);
-  const bool is_connected = connect(socket.get(), list->ai_addr, list->ai_addrlen) == 0;
-  freeaddrinfo(list);
-  return is_connected;
-}
-
 /// One socket for each of the nearest nodes on a ring.
 std::vector<Descriptor> connect_peers(const Settings& settings) {
-  const Descriptor listener = create_socket(settings.port);
-  check_system_call(listen(listener.get(), SOMAXCONN), "cannot listen");
+  const Descriptor listener = create_listener(settings.port);
   const std::size_t node_count = settings.hosts.size();
   std::vector<Descriptor> sockets;
   for (std::size_t distance = 1; distance <= settings.peer_count / 2; ++distance) {
-    const std::string& host = settings.hosts[(settings.node_index + distance) % node_count];
-    for (sockets.push_back(create_socket(0)); !connect_socket(sockets.back(), host, settings.port);) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      sockets.back() = create_socket(0);
-    }
+    sockets.push_back(connect_to_host(settings.hosts[(settings.node_index + distance) % node_count], settings.port));
   }
   while (sockets.size() < settings.peer_count)
     sockets.emplace_back(check_system_call(accept(listener.get(), nullptr, nullptr), "cannot accept"));
@@ -95,16 +66,6 @@ class Exchange {
   std::string frame_;
   std::string buffer_ = std::string(std::size_t{1} << 20, '\0');
 };
-
-/// Spins until the thread has run for `duration`. Gaps between two clock readings, in which the kernel, another process
-/// or a hypervisor had the core, do not count.
-void spin_for(Clock::duration duration) {
-  for (auto previous = Clock::now(); duration > Clock::duration::zero();) {
-    const auto now = Clock::now();
-    if (now - previous < std::chrono::microseconds(2)) duration -= now - previous;
-    previous = now;
-  }
-}
 
 void run_rounds(const Settings& settings, std::size_t lag) {
   constexpr std::size_t warmup_round_count = 20;
