@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "files/server_link.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 
@@ -19,6 +20,7 @@ void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
+    experiment::note("acknowledged");
     if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
     if (should_stop_ && stream_.context.supervisor) {
       engine_.get_executor().stop();
@@ -110,6 +112,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
   const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
+  experiment::note("checkpoint", position);
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
   engine_.release_snapshots();

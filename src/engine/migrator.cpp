@@ -1,4 +1,5 @@
 #include "engine/migrator.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -39,6 +40,7 @@ void Migrator::close() {
 void Migrator::start_migration() {
   const auto moves = detail::decode_result<std::vector<TileMove>>(barrier_.take_proposal());
   ++open_count_;
+  experiment::note("migration", moves.size());
   Clock& clock = *stream_.context.clock;
   const Duration start_time = clock.get_time();
   ShareChange change = engine_.apply_moves(moves);
@@ -73,6 +75,7 @@ void Migrator::start_migration() {
 
 void Migrator::finish_migration(const MigrationRecord& record) {
   --open_count_;
+  experiment::note("migrated", record.bytes / 1e6, record.duration.count() / 1e9);
   MigrationTotals& totals = stream_.report.migrations;
   ++totals.count;
   totals.tile_count += record.tile_count;

@@ -5,6 +5,7 @@
 
 #include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -68,6 +69,8 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
     worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
     worker.scratch.worker_index = &worker - workers_.data();
   }
+  experiment::start();
+  experiment::note("engine");
   start_threads();
 }
 
@@ -255,6 +258,10 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
   const bool is_sampled =
       operation.plan->kind == OperationKind::task && --worker.scratch.sample_countdown == 0 && sampler_;
+  struct Timer {
+    Duration start = get_system_clock().get_time();
+    ~Timer() { experiment::task_ns += (get_system_clock().get_time() - start).count(); }
+  } timer;
   if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
@@ -444,6 +451,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
     if (has_ready_transfers()) count += run_ready_transfers();
+    if (IsConcurrent && experiment::has(4)) return count;
     Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, false)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
@@ -488,18 +496,18 @@ bool Scheduler::wake_worker(std::size_t worker_index) {
 }
 
 void Scheduler::wake_for_work(std::size_t worker_index) {
-  if (wake_worker(worker_index)) return;
+  if ((worker_index != 0 || !experiment::has(4)) && wake_worker(worker_index)) return;
   if (sleeping_worker_count_.load() != 0) {
     for (std::size_t index = 1; index < workers_.size(); ++index) {
       if (wake_worker(index)) return;
     }
   }
-  wake_worker(0);
+  if (!experiment::has(4)) wake_worker(0);
 }
 
 bool Scheduler::has_event() const {
   const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
-  return can_retire || is_running_fragments() || has_ready_transfers() || has_work() || is_stopping_.load();
+  return can_retire || is_running_fragments() || has_ready_transfers() || (!experiment::has(4) && has_work()) || is_stopping_.load();
 }
 
 bool Scheduler::announce_sleep() {
@@ -600,7 +608,7 @@ void Scheduler::run_worker(std::size_t worker_index) {
         if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
         const Duration spin_duration = waits.is_mostly_idle(now) ? worker_yield_delay : max_worker_spin_duration;
-        should_steal = wait_for_work(worker_index, now, should_spin ? spin_duration : Duration::zero());
+        should_steal = wait_for_work(worker_index, now, should_spin && !experiment::has(1) ? (experiment::has(32) ? Duration(100000) : spin_duration) : Duration::zero());
         const Duration end_time = get_system_clock().get_time();
         waits.record_wait(now, end_time);
         worker.idle_time.store(offset + end_time, std::memory_order_relaxed);

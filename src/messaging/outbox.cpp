@@ -3,6 +3,7 @@
 #include <map>
 
 #include "messaging/relay.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -174,6 +175,7 @@ bool Outbox::send_in_place(std::uint32_t peer, MessageHeader header, absl::Funct
 void Outbox::send_frame(Channel& channel) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
   channel.has_sent_directly = true;
+  ++experiment::frames;
   append_mark_if_due(channel);
   if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
     if (round_trip_meter_ != nullptr && !channel.is_shared) {
