@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <fstream>
 #include <numeric>
 #include <random>
 
@@ -24,11 +25,14 @@ struct Settings {
   std::vector<std::string> variants;
 };
 
-void add_peers(const ReductionPattern& pattern, std::set<std::uint32_t>& peers) {
-  for (const ReductionStage& stage : pattern) {
-    peers.insert(stage.sources.begin(), stage.sources.end());
-    peers.insert(stage.destinations.begin(), stage.destinations.end());
-  }
+/// The ticks that a hypervisor has taken from this machine's CPUs.
+std::uint64_t read_steal_ticks() {
+  std::ifstream file("/proc/stat");
+  std::string label;
+  std::uint64_t ticks = 0;
+  file >> label;
+  for (int column = 0; column < 8; ++column) file >> ticks;
+  return ticks;
 }
 
 void print_times(const std::string& name, std::vector<double> times) {
@@ -43,18 +47,21 @@ void run_variants(const Settings& settings) {
   if (layout.node_index >= layout.node_count)
     throw std::invalid_argument("--index must be less than the number of --hosts");
   const std::vector<Tile> tiles = create_lagoon_tiles(settings.refinement_level, settings.tile_count);
-  const ReductionPattern barrier = create_group_pattern(layout, std::lround(std::sqrt(layout.node_count)));
-  std::set<std::uint32_t> peers;
-  add_peers(barrier, peers);
+  std::vector<std::uint32_t> all_nodes(layout.node_count);
+  std::iota(all_nodes.begin(), all_nodes.end(), 0);
+  Variant probe("steps=40", tiles, layout.node_count);
+  probe.place_tiles(tiles, all_nodes, layout.node_index);
   std::vector<Variant> variants;
-  for (const std::string& text : settings.variants) {
-    const Variant& variant = variants.emplace_back(text, tiles, layout);
-    add_peers(variant.pattern, peers);
-    for (const auto& [peer, frame] : variant.share.peers) peers.insert(peer);
-  }
-  PeerSockets sockets(settings.hosts, settings.port, layout.node_index, peers);
-  PhaseRunner runner(sockets, barrier);
-  runner.run_phase(variants.front());  // A warm-up.
+  for (const std::string& text : settings.variants)
+    variants.emplace_back(text, tiles, layout.node_count).place_tiles(tiles, all_nodes, layout.node_index);
+  PeerSockets sockets(settings.hosts, settings.port, layout.node_index);
+  PhaseRunner runner(sockets, create_group_pattern(layout, std::lround(std::sqrt(layout.node_count))));
+  runner.run_phase(probe);
+  const auto select_nodes = [&](Variant& variant) {
+    const std::uint64_t ticks = read_steal_ticks();
+    runner.run_phase(probe);
+    variant.place_tiles(tiles, runner.rank_nodes(layout, read_steal_ticks() - ticks), layout.node_index);
+  };
 
   std::vector<std::vector<double>> times(variants.size());
   std::vector<std::size_t> order(variants.size());
@@ -63,15 +70,17 @@ void run_variants(const Settings& settings) {
   for (std::size_t repeat = 0; repeat < settings.repeat_count; ++repeat) {
     std::ranges::shuffle(order, generator);
     for (const std::size_t index : order) {
+      if (variants[index].selects_nodes != 0) select_nodes(variants[index]);
       const auto start_time = std::chrono::steady_clock::now();
       runner.run_phase(variants[index]);
       const std::chrono::duration<double, std::milli> duration = std::chrono::steady_clock::now() - start_time;
       times[index].push_back(duration.count() / variants[index].step_count);
     }
+    if (layout.node_index != 0) continue;
+    fmt::print("After {} repeats:\n", repeat + 1);
+    for (std::size_t index = 0; index < variants.size(); ++index) print_times(variants[index].name, times[index]);
+    std::fflush(stdout);
   }
-  if (layout.node_index != 0) return;
-  fmt::print("{} of {} tiles are wet\n", std::ranges::count_if(tiles, &Tile::is_wet), tiles.size());
-  for (std::size_t index = 0; index < variants.size(); ++index) print_times(variants[index].name, times[index]);
 }
 
 }  // namespace

@@ -9,17 +9,15 @@
 
 namespace reprise::tile_exchange {
 
-PeerSockets::PeerSockets(const std::vector<std::string>& hosts, int first_port, std::uint32_t node_index,
-                         const std::set<std::uint32_t>& peers)
+PeerSockets::PeerSockets(const std::vector<std::string>& hosts, int first_port, std::uint32_t node_index)
     : poller_(check_system_call(epoll_create1(0), "epoll_create1 failed")) {
   const Descriptor listener = create_listener(first_port + static_cast<int>(node_index));
-  for (const std::uint32_t peer : peers) {
-    if (peer > node_index) break;
+  for (std::uint32_t peer = 0; peer < node_index; ++peer) {
     const Descriptor& socket = connections_[peer].socket =
         connect_to_host(hosts[peer], first_port + static_cast<int>(peer));
     check_system_call(send(socket.get(), &node_index, sizeof node_index, MSG_NOSIGNAL), "cannot send");
   }
-  while (connections_.size() < peers.size()) {
+  while (connections_.size() + 1 < hosts.size()) {
     Descriptor socket(check_system_call(accept(listener.get(), nullptr, nullptr), "cannot accept"));
     std::uint32_t peer = 0;
     check_system_call(recv(socket.get(), &peer, sizeof peer, MSG_WAITALL), "cannot receive");

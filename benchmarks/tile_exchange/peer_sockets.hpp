@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +14,7 @@ namespace reprise::tile_exchange {
 /// Followed by `payload_bytes` bytes that nobody reads.
 struct FrameHeader {
   static constexpr std::uint32_t halo_stage = ~std::uint32_t{0};
+  static constexpr std::uint32_t score_stage = halo_stage - 1;  ///< `step` holds the score.
 
   std::uint32_t phase = 0;
   std::uint32_t step = 0;
@@ -22,14 +22,13 @@ struct FrameHeader {
   std::uint32_t payload_bytes = 0;
 };
 
-/// One connection to each peer. Any thread may send, and one receives.
+/// One connection to each other node. Any thread may send, and one receives.
 class PeerSockets {
  public:
   using FrameHandler = std::function<void(std::uint32_t source, FrameHeader header)>;
 
-  /// The node `index` listens on `first_port + index`. Each of `peers` must name this node too.
-  PeerSockets(const std::vector<std::string>& hosts, int first_port, std::uint32_t node_index,
-              const std::set<std::uint32_t>& peers);
+  /// The node `index` listens on `first_port + index`.
+  PeerSockets(const std::vector<std::string>& hosts, int first_port, std::uint32_t node_index);
 
   void send_frame(std::uint32_t peer, FrameHeader header);
   void receive_frames(int timeout_ms, const FrameHandler& handler);

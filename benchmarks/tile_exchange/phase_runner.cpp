@@ -40,6 +40,19 @@ void PhaseRunner::run_phase(const Variant& variant) {
   }
 }
 
+std::vector<std::uint32_t> PhaseRunner::rank_nodes(NodeLayout layout, std::uint32_t score) {
+  scores_.emplace_back(score, layout.node_index);
+  for (std::uint32_t node = 0; node < layout.node_count; ++node) {
+    if (node != layout.node_index) sockets_.send_frame(node, {phase_, score, FrameHeader::score_stage, 0});
+  }
+  while (scores_.size() < layout.node_count)
+    sockets_.receive_frames(-1, [this](std::uint32_t source, FrameHeader header) { receive_frame(source, header); });
+  std::ranges::sort(scores_);
+  std::vector<std::uint32_t> nodes;
+  for (const auto& [node_score, node] : std::exchange(scores_, {})) nodes.push_back(node);
+  return nodes;
+}
+
 void PhaseRunner::run_worker(bool should_spin) {
   for (Lock lock(mutex_); !is_finished_;) {
     if (ready_tasks_.empty() && should_spin) {
@@ -82,6 +95,7 @@ void PhaseRunner::finish_task(std::uint32_t tile) {
 
 void PhaseRunner::receive_frame(std::uint32_t source, FrameHeader header) {
   Lock lock(mutex_);
+  if (header.stage == FrameHeader::score_stage) return scores_.push_back({header.step, source});
   if (header.stage != FrameHeader::halo_stage) {
     ++arrival_counts_[{header.phase, header.step, header.stage}];
     advance_reductions();

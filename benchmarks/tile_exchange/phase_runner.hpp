@@ -19,6 +19,8 @@ class PhaseRunner {
 
   /// Returns after a barrier among all nodes. The calling thread receives the frames.
   void run_phase(const Variant& variant);
+  /// Returns all nodes, by ascending `score`.
+  std::vector<std::uint32_t> rank_nodes(NodeLayout layout, std::uint32_t score);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -47,7 +49,8 @@ class PhaseRunner {
   std::map<std::uint32_t, std::uint32_t> sent_counts_;                                ///< Halos, by peer.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> received_counts_;  ///< By phase and peer.
   std::map<std::tuple<std::uint32_t, std::uint32_t, std::uint32_t>, std::size_t>
-      arrival_counts_;               ///< Phase, step, stage.
+      arrival_counts_;                                           ///< Phase, step, stage.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> scores_;  ///< With their nodes.
   std::uint32_t reduced_count_ = 0;  ///< Steps. The barrier is the reduction of the step `step_count`.
   std::uint32_t stage_ = 0;
   bool has_sent_stage_ = false;

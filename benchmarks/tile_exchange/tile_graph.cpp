@@ -15,7 +15,9 @@ namespace {
 constexpr std::size_t halo_bytes_per_side = 130;
 constexpr idx_t wet_tile_weight = 4, dry_tile_weight = 1;
 
-std::vector<idx_t> partition_tiles(const std::vector<Tile>& tiles, std::uint32_t node_count) {
+}  // namespace
+
+std::vector<std::uint32_t> partition_tiles(const std::vector<Tile>& tiles, std::uint32_t count) {
   std::vector<idx_t> offsets{0};
   std::vector<idx_t> neighbors;
   std::vector<idx_t> weights;
@@ -26,17 +28,15 @@ std::vector<idx_t> partition_tiles(const std::vector<Tile>& tiles, std::uint32_t
   }
   std::vector<idx_t> homes(tiles.size());
   auto vertex_count = static_cast<idx_t>(tiles.size());
-  auto part_count = static_cast<idx_t>(node_count);
+  auto part_count = static_cast<idx_t>(count);
   idx_t constraint_count = 1;
   idx_t cut = 0;
-  if (node_count > 1 &&
+  if (count > 1 &&
       METIS_PartGraphKway(&vertex_count, &constraint_count, offsets.data(), neighbors.data(), weights.data(), nullptr,
                           nullptr, &part_count, nullptr, nullptr, nullptr, &cut, homes.data()) != METIS_OK)
     throw std::runtime_error("METIS_PartGraphKway failed");
-  return homes;
+  return {homes.begin(), homes.end()};
 }
-
-}  // namespace
 
 std::vector<Tile> create_lagoon_tiles(std::uint32_t refinement_level, std::size_t tile_count) {
   using namespace coastal::mesh;
@@ -60,17 +60,17 @@ std::vector<Tile> create_lagoon_tiles(std::uint32_t refinement_level, std::size_
   return tiles;
 }
 
-NodeShare create_node_share(const std::vector<Tile>& tiles, std::uint32_t node_count, std::uint32_t node_index) {
-  const std::vector<idx_t> homes = partition_tiles(tiles, node_count);
+NodeShare create_node_share(const std::vector<Tile>& tiles, const std::vector<std::uint32_t>& homes,
+                            std::uint32_t node_index) {
   std::map<std::uint32_t, std::uint32_t> local_indices;
   for (std::uint32_t index = 0; index < tiles.size(); ++index) {
-    if (static_cast<std::uint32_t>(homes[index]) == node_index) local_indices.emplace(index, local_indices.size());
+    if (homes[index] == node_index) local_indices.emplace(index, local_indices.size());
   }
   NodeShare share;
   for (const auto& [index, local_index] : local_indices) {
     NodeShare::LocalTile& tile = share.tiles.emplace_back(NodeShare::LocalTile{tiles[index].is_wet, {}, {}});
     for (const auto& [neighbor, bytes] : tiles[index].halo_bytes) {
-      const auto home = static_cast<std::uint32_t>(homes[neighbor]);
+      const std::uint32_t home = homes[neighbor];
       if (home == node_index) {
         tile.neighbors.push_back(local_indices.at(neighbor));
         continue;

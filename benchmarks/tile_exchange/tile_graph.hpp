@@ -29,7 +29,10 @@ struct NodeShare {
   std::map<std::uint32_t, Peer> peers;
 };
 
-/// Divides `tiles` among the first `node_count` nodes with METIS. Every node gets the same partition.
-NodeShare create_node_share(const std::vector<Tile>& tiles, std::uint32_t node_count, std::uint32_t node_index);
+/// Returns the part of each tile, which is the same on every node.
+std::vector<std::uint32_t> partition_tiles(const std::vector<Tile>& tiles, std::uint32_t count);
+/// `homes` has the node of each tile.
+NodeShare create_node_share(const std::vector<Tile>& tiles, const std::vector<std::uint32_t>& homes,
+                            std::uint32_t node_index);
 
 }  // namespace reprise::tile_exchange
