@@ -117,9 +117,10 @@ void EventLoop::poll_between_batches() {
 void EventLoop::flush_complete_frames() {
   // The rounds do not know that a send may wait for a compiled fragment, which may need the peer's answer to the frame.
   const bool has_sent = messenger_.get_outbox().flush_if([this](const PendingFrame& frame) {
-    const bool is_due = frame.deadline.is_immediate() || scheduler_.has_compiled_fragments() ||
-                        experiment::has(16) || (frame_interval_ && !experiment::has(8) && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
-                        !schedule_.should_hold(frame);
+    const bool is_due =
+        frame.deadline.is_immediate() || scheduler_.has_compiled_fragments() || experiment::has(16) ||
+        (frame_interval_ && !experiment::has(8) && now_ - flush_times_[frame.peer] >= *frame_interval_) ||
+        !schedule_.should_hold(frame);
     if (is_due && frame_interval_) flush_times_[frame.peer] = now_;
     return is_due;
   });
@@ -182,7 +183,8 @@ void EventLoop::wait_for_event() {
   waits_.record_wait(idle_start_time, now_);
   // The hops of a reduction between machines can take milliseconds each, and every wake-up would add to them.
   const bool is_mostly_idle = waits_.is_mostly_idle(idle_start_time) && !messenger_.needs_socket_polls();
-  if (idle_duration < (is_mostly_idle ? yield_delay : max_spin_duration) && spin_policy_.should_spin(now_) && !experiment::has(2)) {
+  if (idle_duration < (is_mostly_idle ? yield_delay : max_spin_duration) && spin_policy_.should_spin(now_) &&
+      !experiment::has(2)) {
     if (idle_duration > yield_delay) scheduler_.yield_cpu();
     return spin_for_event();
   }
@@ -232,7 +234,11 @@ void EventLoop::handle_tick(Duration idle_duration) {
   const OperationPlan* oldest = scheduler_.is_drained() ? nullptr : scheduler_.get_operation(first_pending).plan;
   {
     static Duration previous = now_;
-    const int kind = scheduler_.has_work() ? 3 : oldest == nullptr || (!oldest->is_transfer() && scheduler_.get_operation(first_pending).gate_count != 0) ? 1 : oldest->is_transfer() ? 0 : 2;
+    const int kind =
+        scheduler_.has_work()                                                                                      ? 3
+        : oldest == nullptr || (!oldest->is_transfer() && scheduler_.get_operation(first_pending).gate_count != 0) ? 1
+        : oldest->is_transfer()                                                                                    ? 0
+                                                                                                                   : 2;
     experiment::wait_ns[kind] += (now_ - std::exchange(previous, now_)).count();
     if (oldest != nullptr) experiment::position = scheduler_.get_oldest_position();
   }

@@ -486,6 +486,7 @@ bool Scheduler::has_work() const { return std::ranges::any_of(workers_, &Worker:
 
 bool Scheduler::wake_worker(std::size_t worker_index) {
   std::atomic<int>& is_sleeping = workers_[worker_index].is_sleeping;
+  if (experiment::has(64) && worker_index >= 4 && !is_stopping_.load() && !has_compiled_fragments()) return false;
   if (is_sleeping.load() == 0 || is_sleeping.exchange(0) == 0) return false;
   if (worker_index == 0) {
     wake_issuer_();
@@ -507,7 +508,8 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
 
 bool Scheduler::has_event() const {
   const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
-  return can_retire || is_running_fragments() || has_ready_transfers() || (!experiment::has(4) && has_work()) || is_stopping_.load();
+  return can_retire || is_running_fragments() || has_ready_transfers() || (!experiment::has(4) && has_work()) ||
+         is_stopping_.load();
 }
 
 bool Scheduler::announce_sleep() {
@@ -608,7 +610,10 @@ void Scheduler::run_worker(std::size_t worker_index) {
         if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
         const Duration spin_duration = waits.is_mostly_idle(now) ? worker_yield_delay : max_worker_spin_duration;
-        should_steal = wait_for_work(worker_index, now, should_spin && !experiment::has(1) ? (experiment::has(32) ? Duration(100000) : spin_duration) : Duration::zero());
+        should_steal =
+            wait_for_work(worker_index, now,
+                          should_spin && !experiment::has(1) ? (experiment::has(32) ? Duration(100000) : experiment::has(128) ? Duration(1000000) : spin_duration)
+                                                             : Duration::zero());
         const Duration end_time = get_system_clock().get_time();
         waits.record_wait(now, end_time);
         worker.idle_time.store(offset + end_time, std::memory_order_relaxed);

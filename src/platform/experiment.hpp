@@ -21,9 +21,12 @@ inline long raw(long n, long a, long b, long c, long d = 0) {
   asm volatile("syscall" : "=a"(r) : "a"(n), "D"(a), "S"(b), "d"(c), "r"(r10) : "rcx", "r11", "memory");
   return r;
 }
-inline double wall() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
+inline double wall() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 inline long get_log() {
-  static const long fd = getenv("EXP_LOG") ? raw(SYS_open, (long)getenv("EXP_LOG"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644) : -1;
+  static const long fd =
+      getenv("EXP_LOG") ? raw(SYS_open, (long)getenv("EXP_LOG"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644) : -1;
   return fd;
 }
 inline void note(const char* name, double a = 0, double b = 0) {
@@ -52,8 +55,9 @@ inline void start() {
         char cpu[128]{}, line[400];
         raw(SYS_pread64, stat, (long)cpu, 127, 0);
         if (char* e = strchr(cpu, '\n')) *e = 0;
-        const int n = snprintf(line, sizeof line, "S %.1f %u %lu %lu %lu %lu %lu %lu %lu %s\n", next, bits.load(), position.load(), task_ns.load() / 1000,
-                               frames.load(), wait_ns[0] / 1000, wait_ns[1] / 1000, wait_ns[2] / 1000, wait_ns[3] / 1000, cpu + 4);
+        const int n = snprintf(line, sizeof line, "S %.1f %u %lu %lu %lu %lu %lu %lu %lu %s\n", next, bits.load(),
+                               position.load(), task_ns.load() / 1000, frames.load(), wait_ns[0] / 1000,
+                               wait_ns[1] / 1000, wait_ns[2] / 1000, wait_ns[3] / 1000, cpu + 4);
         raw(SYS_write, get_log(), (long)line, n);
         bits = list[x % list.size()];
       }
