@@ -155,6 +155,17 @@ bool is_large_plan(const Assignment& current, const Assignment& planned) {
          planned.get_run_seconds() < (1 - large_plan_gain) * current.get_run_seconds();
 }
 
+std::vector<TileMove> list_moves(const LoadModel& model, const Assignment& current, const Assignment& planned) {
+  std::vector<TileMove> moves;
+  for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
+    const TileId tile = model.get_tile(vertex);
+    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
+                        planned.get_homes()[vertex]};
+    if (move.source != move.destination) moves.push_back(move);
+  }
+  return moves;
+}
+
 }  // namespace
 
 bool Balancer::merge_window(const LoadWindow& window) {
@@ -252,14 +263,16 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
                                 is_initial_map && is_latency_bound_start(wait_share) ? first_payback_seconds : 0})) {
     return {};
   }
-  std::vector<TileMove> moves;
-  for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
-    const TileId tile = model_.get_tile(vertex);
-    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
-                        planned.get_homes()[vertex]};
-    if (move.source != move.destination) moves.push_back(move);
-  }
-  return moves;
+  return list_moves(model_, current, planned);
+}
+
+std::optional<TileMap> Balancer::partition_tiles(TileMap tile_map, std::span<const std::uint32_t> nodes) const {
+  CostModel cost_model = model_.get_cost_model();
+  if (cost_model.work.empty()) return std::nullopt;
+  cost_model.nodes.assign(tile_map.get_node_count(), {});
+  const Assignment current(cost_model, model_.list_homes(tile_map));
+  tile_map.apply_moves(list_moves(model_, current, partition_graph(current, nodes)));
+  return tile_map;
 }
 
 bool Balancer::is_latency_bound_start(double wait_share) const {

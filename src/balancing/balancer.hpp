@@ -18,6 +18,9 @@ class Balancer {
   /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
   /// `field_bytes` in total.
   std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes);
+  /// Returns `tile_map` with a new partition of the measured tiles among `nodes`, which are ascending and need not be
+  /// those of the windows. Returns nothing until the set-up has ended.
+  [[nodiscard]] std::optional<TileMap> partition_tiles(TileMap tile_map, std::span<const std::uint32_t> nodes) const;
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 

@@ -50,6 +50,7 @@ class LoadModel {
   const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share);
   /// Whether some node has reported a round trip time.
   [[nodiscard]] bool has_high_latency() const { return has_high_latency_; }
+  [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.

@@ -41,6 +41,9 @@ struct NodeTotals {
   float message_seconds = 0;     ///< The part of that which is spent on messages.
   float busy_seconds = 0;        ///< Not idle, summed over the workers.
   float round_trip_seconds = 0;  ///< The mean over its frames; 0 unless the network has a high latency.
+  // See MachineTimes. 0 unless the node uses sockets.
+  float machine_busy_seconds = 0;
+  float machine_steal_seconds = 0;
 };
 
 struct NodeLoad : NodeTotals {

@@ -22,14 +22,11 @@ constexpr int transition_window_count = 2;
 /// On the nodes of a trial, the tasks take this share of the present time. That bounds the loss if the waits remain.
 constexpr double trial_task_share = 1.0 / 3;
 /// The share of the nodes that a trial keeps.
-constexpr double min_kept_node_share = 0.375;
 constexpr double max_kept_node_share = 0.6;
 /// In a second. A run that waits only for halos has gained nothing: see journal/critical-path-of-a-step.md.
 constexpr double min_reduction_rate = 10;
 /// Nodes that are busier than this do not mostly wait. It also ends a selection.
 constexpr double max_busy_share = 0.75;
-/// Bounds the memory that a node needs for the tiles of others, and the time of the migration.
-constexpr double max_field_bytes_per_worker = 128e6;
 /// It doubles with each use.
 constexpr double first_retry_delay_seconds = 30;
 constexpr double min_tile_count_task_share = 0.05;
@@ -195,21 +192,30 @@ TileMap NodeSelector::distribute_tiles(TileMap tile_map, const std::set<std::uin
   return tile_map;
 }
 
-bool NodeSelector::is_selected(std::uint32_t node) const { return std::ranges::binary_search(selected_nodes_, node); }
+bool NodeSelector::is_selected(std::uint32_t node) const { return std::ranges::count(selected_nodes_, node) != 0; }
+
+void NodeSelector::set_selected_nodes(std::vector<std::uint32_t> nodes) {
+  selected_nodes_ = std::move(nodes);
+  period_ = {};
+  skipped_window_count_ = transition_window_count;
+}
 
 LoadWindow NodeSelector::restrict_window(LoadWindow window) const {
-  std::erase_if(window.nodes, [this](const NodeLoad& node) { return !is_selected(node.node); });
-  for (std::uint32_t index = 0; index < window.nodes.size(); ++index) window.nodes[index].node = index;
+  std::vector<NodeLoad> loads = std::exchange(window.nodes, {});
+  for (std::uint32_t index = 0; index < selected_nodes_.size(); ++index)
+    window.nodes.emplace_back(std::move(loads[selected_nodes_[index]])).node = index;
   return window;
 }
 
 TileMap NodeSelector::restrict_tile_map(const TileMap& tile_map) const {
   if (selected_nodes_.size() == node_count_) return tile_map;
+  // A tile on another node has little work, and counts for any selected one.
+  std::vector<std::uint32_t> indices(node_count_);
+  for (std::uint32_t node = 0; node < node_count_; ++node) indices[node] = node % selected_nodes_.size();
+  for (std::uint32_t index = 0; index < selected_nodes_.size(); ++index) indices[selected_nodes_[index]] = index;
   TileMap restricted(selected_nodes_.size(), tile_map.get_version());
   for (auto [tile_count, homes] : tile_map.get_assignments()) {
-    // A tile on another node has little work, and counts for any selected one.
-    for (std::uint32_t& home : homes)
-      home = (std::ranges::lower_bound(selected_nodes_, home) - selected_nodes_.begin()) % std::ssize(selected_nodes_);
+    for (std::uint32_t& home : homes) home = indices[home];
     restricted.set_homes(tile_count, std::move(homes));
   }
   return restricted;

@@ -22,12 +22,19 @@ class NodeSelector {
     std::set<std::uint32_t> tile_counts;
   };
 
+  static constexpr double min_kept_node_share = 0.375;
+  /// Bounds the memory that a node needs for the tiles of others, and the time of the migration.
+  static constexpr double max_field_bytes_per_worker = 128e6;
+
   explicit NodeSelector(std::uint32_t node_count);
 
   /// Returns a new tile map if the selection has changed, or if tiles with work are on other nodes. The Balancer must
   /// then start again.
   std::optional<TileMap> add_window(const LoadWindow& window, const TileMap& tile_map, const Fields& fields);
 
+  [[nodiscard]] bool has_trial() const { return !trials_.empty(); }
+  /// For another policy, while no trial is in effect.
+  void set_selected_nodes(std::vector<std::uint32_t> nodes);
   [[nodiscard]] const std::vector<std::uint32_t>& get_selected_nodes() const { return selected_nodes_; }
   [[nodiscard]] LoadWindow restrict_window(LoadWindow window) const;
   [[nodiscard]] TileMap restrict_tile_map(const TileMap& tile_map) const;
@@ -78,7 +85,7 @@ class NodeSelector {
   [[nodiscard]] bool is_selected(std::uint32_t node) const;
 
   std::uint32_t node_count_;
-  std::vector<std::uint32_t> selected_nodes_;  ///< Ascending.
+  std::vector<std::uint32_t> selected_nodes_;
   Period period_;
   int skipped_window_count_;   ///< So many further windows belong to the set-up or to a migration.
   std::vector<Trial> trials_;  ///< Those in effect, the latest last.

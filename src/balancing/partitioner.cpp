@@ -39,7 +39,7 @@ void destroy_context(SCOTCH_Context& context) {
 }
 
 /// Returns no parts if Scotch fails.
-std::vector<SCOTCH_Num> compute_parts(const Assignment& current) {
+std::vector<SCOTCH_Num> compute_parts(const Assignment& current, SCOTCH_Num part_count) {
   const CostModel& model = current.get_model();
   // The builds with 32-bit and 64-bit integers have one SONAME, and the program's own solver may need the other.
   if (SCOTCH_numSizeof() != sizeof(SCOTCH_Num)) return {};
@@ -57,7 +57,6 @@ std::vector<SCOTCH_Num> compute_parts(const Assignment& current) {
   const std::vector<SCOTCH_Num> offsets(model.edge_offsets.begin(), model.edge_offsets.end());
   const std::vector<SCOTCH_Num> vertex_weights = convert_to_weights(work);
   const std::vector<SCOTCH_Num> edge_weights = convert_to_weights(edge_seconds);
-  const auto part_count = static_cast<SCOTCH_Num>(model.nodes.size());
   std::vector<SCOTCH_Num> parts(work.size());
 
   static std::mutex mutex;  // Scotch's strategy parser is not reentrant, and tests run several nodes in one process.
@@ -90,8 +89,14 @@ std::vector<SCOTCH_Num> compute_parts(const Assignment& current) {
 }  // namespace
 
 Assignment partition_graph(const Assignment& current) {
+  std::vector<std::uint32_t> nodes(current.get_model().nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  return partition_graph(current, nodes);
+}
+
+Assignment partition_graph(const Assignment& current, std::span<const std::uint32_t> nodes) {
   const CostModel& model = current.get_model();
-  const std::vector<SCOTCH_Num> parts = compute_parts(current);
+  const std::vector<SCOTCH_Num> parts = compute_parts(current, static_cast<SCOTCH_Num>(nodes.size()));
   if (parts.empty()) return current;
   using PartAndNode = std::pair<std::uint32_t, std::uint32_t>;
   std::map<PartAndNode, int> common_counts;
@@ -100,8 +105,9 @@ Assignment partition_graph(const Assignment& current) {
   std::vector<std::pair<PartAndNode, int>> overlaps(common_counts.begin(), common_counts.end());
   std::ranges::stable_sort(overlaps, std::greater(), &std::pair<PartAndNode, int>::second);
 
-  std::vector<std::uint32_t> part_nodes(model.nodes.size(), no_node);
-  std::vector<bool> is_assigned(model.nodes.size());
+  std::vector<std::uint32_t> part_nodes(nodes.size(), no_node);
+  std::vector<bool> is_assigned(model.nodes.size(), true);
+  for (const std::uint32_t node : nodes) is_assigned[node] = false;
   for (const auto& [key, count] : overlaps) {
     if (part_nodes[key.first] != no_node || is_assigned[key.second]) continue;
     part_nodes[key.first] = key.second;

@@ -133,6 +133,12 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
                 take_tile_loads(request, old_sample_count)};
   load.round_trip_seconds =
       convert_to_seconds(engine_.get_messenger().take_mean_round_trip_time(*stream_.context.clock));
+  if (engine_.get_messenger().needs_socket_polls()) {
+    const MachineTimes times = stream_.context.clock->read_machine_times();
+    const MachineTimes previous = std::exchange(reported_machine_times_, times);
+    load.machine_busy_seconds = convert_to_seconds(times.busy_time - previous.busy_time);
+    load.machine_steal_seconds = convert_to_seconds(times.steal_time - previous.steal_time);
+  }
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

@@ -62,6 +62,7 @@ class LoadMonitor {
   std::vector<TaskSampler::Sample> samples_;  ///< Beyond the last window.
   Duration report_time_;
   Duration reported_idle_time_{};
+  MachineTimes reported_machine_times_ = stream_.context.clock->read_machine_times();
   Duration reported_loop_time_{};
 
   std::optional<Request> request_;  ///< Until this node's load is in `reports_`.

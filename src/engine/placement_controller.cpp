@@ -57,7 +57,7 @@ void PlacementController::end_window(Duration now) {
   const Duration elapsed = now - window_start_time_;
   begin_window(now);
   requested_window_ = {window_position_ - begin_position, to_seconds(elapsed)};
-  monitor_.request_window({begin_position, window_position_, balancer_->needs_traffic() ? 1U : 0U});
+  monitor_.request_window({begin_position, window_position_, planner_.get_balancer().needs_traffic() ? 1U : 0U});
 }
 
 void PlacementController::handle_window(LoadWindow& window, Duration now) {
@@ -68,25 +68,17 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   if (const auto& outputs = stream_.context.outputs)
     window.nodes[0].overhead_seconds +=
         static_cast<float>(delivery_cost_factor * to_seconds(outputs->take_delivery_cpu_time()));
-  const TileMap& tile_map = stream_.tile_map;
-  const NodeSelector::Fields fields = describe_fields(stream_.registry);
-  if (const std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
-    balancer_.emplace();
-    is_selection_migrating_ = migrator_.propose_tile_map(*target);
-  } else if (std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
-                                                                 selector_.restrict_tile_map(tile_map), fields.bytes);
-             !moves.empty()) {
-    migrator_.propose_tile_map(selector_.apply_moves(tile_map, std::move(moves)));
-  }
-  useful_window_duration_ =
-      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(balancer_->get_min_window_seconds()));
+  if (const auto target = planner_.add_window(std::move(window), stream_.tile_map, describe_fields(stream_.registry)))
+    migrator_.propose_tile_map(*target);
+  useful_window_duration_ = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(planner_.get_balancer().get_min_window_seconds()));
   planning_duration_ += (stream_.context.clock->get_time() - now - planning_duration_) / 8;
 }
 
 void PlacementController::record_migration(const MigrationRecord& record) {
   const FloatExceptionMask mask;
   const Duration now = stream_.context.clock->get_time();
-  if (!std::exchange(is_selection_migrating_, false)) balancer_->record_migration(to_seconds(record.duration));
+  planner_.record_migration(to_seconds(record.duration));
   history_.add_migration({to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
                           to_seconds(record.duration)});
 }

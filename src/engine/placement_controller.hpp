@@ -1,14 +1,14 @@
 #pragma once
 
-#include "balancing/balancer.hpp"
-#include "balancing/node_selector.hpp"
 #include "balancing/placement_history.hpp"
+#include "balancing/placement_planner.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
 
 namespace reprise {
 
-/// Node 0's cycle of automatic placement: it requests a window, passes it to the Balancer and proposes the moves.
+/// Node 0's cycle of automatic placement: it requests a window, passes it to the PlacementPlanner and proposes the
+/// moves.
 class PlacementController {
  public:
   PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator);
@@ -27,9 +27,7 @@ class PlacementController {
   Stream& stream_;
   LoadMonitor& monitor_;
   Migrator& migrator_;
-  NodeSelector selector_{stream_.layout.node_count};
-  std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
-  bool is_selection_migrating_ = false;              ///< The migration in progress is not the balancer's.
+  PlacementPlanner planner_{stream_.layout.node_count};
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);

@@ -610,10 +610,11 @@ void Scheduler::run_worker(std::size_t worker_index) {
         if (may_spin_ && std::exchange(is_contended, !should_spin) == should_spin)
           contended_worker_count_.fetch_add(should_spin ? -1 : 1, std::memory_order_relaxed);
         const Duration spin_duration = waits.is_mostly_idle(now) ? worker_yield_delay : max_worker_spin_duration;
-        should_steal =
-            wait_for_work(worker_index, now,
-                          should_spin && !experiment::has(1) ? (experiment::has(32) ? Duration(100000) : experiment::has(128) ? Duration(1000000) : spin_duration)
-                                                             : Duration::zero());
+        should_steal = wait_for_work(worker_index, now,
+                                     should_spin && !experiment::has(1) ? (experiment::has(32)    ? Duration(100000)
+                                                                           : experiment::has(128) ? Duration(1000000)
+                                                                                                  : spin_duration)
+                                                                        : Duration::zero());
         const Duration end_time = get_system_clock().get_time();
         waits.record_wait(now, end_time);
         worker.idle_time.store(offset + end_time, std::memory_order_relaxed);

@@ -1,6 +1,10 @@
 #include "platform/clock.hpp"
 
+#include <unistd.h>
+
+#include <array>
 #include <ctime>
+#include <fstream>
 #include <thread>
 
 namespace reprise {
@@ -13,6 +17,16 @@ class SystemClock final : public Clock {
     timespec time{};
     clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+  MachineTimes read_machine_times() override {
+    std::ifstream file("/proc/stat");
+    std::string label;
+    file >> label;
+    std::array<Duration::rep, 8> ticks{};
+    for (Duration::rep& count : ticks) file >> count;
+    const auto [user, nice, system, idle, io_wait, interrupts, soft_interrupts, steal] = ticks;
+    const Duration tick = Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK);
+    return {tick * (user + nice + system + interrupts + soft_interrupts), tick * steal};
   }
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 };

@@ -1,0 +1,90 @@
+#include "balancing/placement_planner.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace reprise {
+namespace {
+
+/// Replaces each home of the tiles of `tile_counts`, other than that of a one-tile partition.
+template <class GetHome>
+TileMap replace_homes(TileMap tile_map, const std::set<std::uint32_t>& tile_counts, const GetHome& get_home) {
+  for (const std::uint32_t tile_count : tile_counts) {
+    if (tile_count <= 1) continue;
+    std::vector<std::uint32_t> homes = tile_map.get_homes(tile_count);
+    std::ranges::transform(homes, homes.begin(), get_home);
+    tile_map.set_homes(tile_count, std::move(homes));
+  }
+  return tile_map;
+}
+
+}  // namespace
+
+std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const TileMap& tile_map,
+                                                    const NodeSelector::Fields& fields) {
+  steal_policy_.add_window(window);
+  if (std::exchange(should_skip_window_, false)) return std::nullopt;
+  if (!has_planned_ && steal_policy_.has_uneven_steal()) adopt_selection(tile_map, fields);
+  const bool uses_all_nodes = selector_.get_selected_nodes().size() == tile_map.get_node_count();
+  if (selector_.has_trial() || (uses_all_nodes && !steal_policy_.has_uneven_steal())) {
+    if (std::optional<TileMap> target = selector_.add_window(window, tile_map, fields)) {
+      balancer_.emplace();
+      has_planned_ = is_selection_migrating_ = true;
+      return target;
+    }
+  }
+  std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
+                                                      selector_.restrict_tile_map(tile_map), fields.bytes);
+  std::optional<TileMap> target = selector_.has_trial() ? std::nullopt : avoid_steal_time(tile_map, fields);
+  is_selection_migrating_ = should_skip_window_ = target.has_value();
+  if (target) {
+    steal_policy_.reset_losses();
+  } else if (!moves.empty()) {
+    target = selector_.apply_moves(tile_map, std::move(moves));
+  }
+  has_planned_ |= target.has_value();
+  return target;
+}
+
+void PlacementPlanner::record_migration(double seconds) {
+  if (!is_selection_migrating_) balancer_->record_migration(seconds);
+}
+
+void PlacementPlanner::adopt_selection(const TileMap& tile_map, const NodeSelector::Fields& fields) {
+  if (tile_map.get_version() == 0) return;
+  std::set<std::uint32_t> nodes;
+  for (const std::uint32_t tile_count : fields.tile_counts) {
+    if (tile_count <= 1) continue;
+    const std::vector<std::uint32_t> homes = tile_map.get_homes(tile_count);
+    nodes.insert(homes.begin(), homes.end());
+  }
+  if (nodes.empty() || nodes.size() == selector_.get_selected_nodes().size()) return;
+  selector_.set_selected_nodes({nodes.begin(), nodes.end()});
+  balancer_.emplace();
+  has_planned_ = true;
+}
+
+std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields) {
+  const std::vector<std::uint32_t> old_nodes = selector_.get_selected_nodes();
+  if (old_nodes.size() == tile_map.get_node_count() && !steal_policy_.has_uneven_steal()) return std::nullopt;
+  auto nodes = steal_policy_.choose_other_count(old_nodes, fields.bytes, tile_map.get_version() == 0);
+  if (std::optional<TileMap> target = nodes ? balancer_->partition_tiles(tile_map, *nodes) : std::nullopt) {
+    selector_.set_selected_nodes(*nodes);
+    balancer_.emplace();
+    // The tiles of which the Balancer has seen no task.
+    return replace_homes(*std::move(target), fields.tile_counts, [&](std::uint32_t home) {
+      return std::ranges::binary_search(*nodes, home) ? home : (*nodes)[home % nodes->size()];
+    });
+  }
+  nodes = steal_policy_.choose_replacements(old_nodes, fields.bytes);
+  if (!nodes) return std::nullopt;
+  selector_.set_selected_nodes(*nodes);
+  std::set<std::uint32_t> tile_counts = fields.tile_counts;
+  for (const auto& [tile_count, homes] : tile_map.get_assignments()) tile_counts.insert(tile_count);
+  return replace_homes(tile_map, tile_counts, [&](std::uint32_t home) {
+    const auto node = std::ranges::find(old_nodes, home);
+    return node != old_nodes.end() ? (*nodes)[node - old_nodes.begin()] : home;
+  });
+}
+
+}  // namespace reprise
