@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -69,6 +70,7 @@ std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_ma
   if (old_nodes.size() == tile_map.get_node_count() && !steal_policy_.has_uneven_steal()) return std::nullopt;
   auto nodes = steal_policy_.choose_other_count(old_nodes, fields.bytes, tile_map.get_version() == 0);
   if (std::optional<TileMap> target = nodes ? balancer_->partition_tiles(tile_map, *nodes) : std::nullopt) {
+    experiment::note("select", nodes->size());
     selector_.set_selected_nodes(*nodes);
     balancer_.emplace();
     // The tiles of which the Balancer has seen no task.
@@ -78,6 +80,7 @@ std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_ma
   }
   nodes = steal_policy_.choose_replacements(old_nodes, fields.bytes);
   if (!nodes) return std::nullopt;
+  experiment::note("swap", std::ranges::count_if(*nodes, [&](auto n) { return std::ranges::count(old_nodes, n) == 0; }));
   selector_.set_selected_nodes(*nodes);
   std::set<std::uint32_t> tile_counts = fields.tile_counts;
   for (const auto& [tile_count, homes] : tile_map.get_assignments()) tile_counts.insert(tile_count);

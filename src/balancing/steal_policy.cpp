@@ -19,9 +19,9 @@ constexpr double min_share_difference = 0.2;
 /// Node 0 plans the migrations and is the root of the trees, so it is the first of equal nodes to be left empty.
 constexpr double root_share = 0.1;
 /// Of the healthy nodes.
-constexpr double reserve_share = 0.2;
+const double reserve_share = getenv("EXP_RESERVE") ? atof(getenv("EXP_RESERVE")) : 0.2;
 /// The selected nodes must do the present work in this share of the present time.
-constexpr double max_busy_share = 0.5;
+const double max_busy_share = getenv("EXP_BUSY") ? atof(getenv("EXP_BUSY")) : 0.5;
 /// A selection grows by at least this factor, or to all nodes.
 constexpr double min_growth_factor = 1.25;
 constexpr double migration_bytes_per_second = 150e6;
