@@ -267,8 +267,8 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 }
 
 std::optional<TileMap> Balancer::partition_tiles(TileMap tile_map, std::span<const std::uint32_t> nodes) const {
+  if (!has_model()) return std::nullopt;
   CostModel cost_model = model_.get_cost_model();
-  if (cost_model.work.empty()) return std::nullopt;
   cost_model.nodes.assign(tile_map.get_node_count(), {});
   const Assignment current(cost_model, model_.list_homes(tile_map));
   tile_map.apply_moves(list_moves(model_, current, partition_graph(current, nodes)));

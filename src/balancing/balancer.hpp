@@ -24,6 +24,8 @@ class Balancer {
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 
+  /// Whether the set-up has ended.
+  [[nodiscard]] bool has_model() const { return window_count_ > 1; }
   /// Whether the next window should measure the traffic between tiles.
   [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
   /// The least duration of the next window that is of use.

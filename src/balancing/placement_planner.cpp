@@ -23,7 +23,7 @@ TileMap replace_homes(TileMap tile_map, const std::set<std::uint32_t>& tile_coun
 
 std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const TileMap& tile_map,
                                                     const NodeSelector::Fields& fields) {
-  steal_policy_.add_window(window);
+  steal_policy_.add_window(window, should_skip_window_ || (!has_planned_ && !balancer_->has_model()));
   if (std::exchange(should_skip_window_, false)) return std::nullopt;
   if (!has_planned_ && steal_policy_.has_uneven_steal()) adopt_selection(tile_map, fields);
   const bool uses_all_nodes = selector_.get_selected_nodes().size() == tile_map.get_node_count();
@@ -40,7 +40,7 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
   is_selection_migrating_ = should_skip_window_ = target.has_value();
   if (target) {
     steal_policy_.reset_losses();
-  } else if (!moves.empty()) {
+  } else if (!moves.empty() && (steal_policy_.is_calibrated() || !steal_policy_.has_uneven_steal())) {
     target = selector_.apply_moves(tile_map, std::move(moves));
   }
   has_planned_ |= target.has_value();
@@ -80,7 +80,8 @@ std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_ma
   }
   nodes = steal_policy_.choose_replacements(old_nodes, fields.bytes);
   if (!nodes) return std::nullopt;
-  experiment::note("swap", std::ranges::count_if(*nodes, [&](auto n) { return std::ranges::count(old_nodes, n) == 0; }));
+  experiment::note("swap",
+                   std::ranges::count_if(*nodes, [&](auto n) { return std::ranges::count(old_nodes, n) == 0; }));
   selector_.set_selected_nodes(*nodes);
   std::set<std::uint32_t> tile_counts = fields.tile_counts;
   for (const auto& [tile_count, homes] : tile_map.get_assignments()) tile_counts.insert(tile_count);

@@ -5,31 +5,34 @@
 #include <numeric>
 
 #include "balancing/node_selector.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
 
 constexpr double recent_memory_seconds = 1;
-constexpr double lasting_memory_seconds = 15;
+constexpr double loaded_memory_seconds = 10;
+/// An empty machine is tried again when its steal time has faded, since nothing else shows that this has ended.
+constexpr double empty_memory_seconds = 120;
+/// The first windows of a loop also wait for connections and for the analysis.
+constexpr double calibration_seconds = 0.8;
 /// The kernel counts in ticks of 10 ms, so a machine that has hardly run shows no share.
 constexpr double min_runnable_seconds = 0.1;
-// A share is a machine's steal time over the time for which it wanted to run. A run loses about that of its worst one.
-constexpr double max_healthy_share = 0.15;
-constexpr double min_share_difference = 0.2;
-/// Node 0 plans the migrations and is the root of the trees, so it is the first of equal nodes to be left empty.
-constexpr double root_share = 0.1;
-/// Of the healthy nodes.
-const double reserve_share = getenv("EXP_RESERVE") ? atof(getenv("EXP_RESERVE")) : 0.2;
-/// The selected nodes must do the present work in this share of the present time.
-const double max_busy_share = getenv("EXP_BUSY") ? atof(getenv("EXP_BUSY")) : 0.5;
-/// A selection grows by at least this factor, or to all nodes.
-constexpr double min_growth_factor = 1.25;
+constexpr double max_steal_share = 0.9;
+/// Smaller differences between two steal shares come and go faster than tiles move.
+constexpr double min_share_difference = 0.15;
+/// Node 0 plans the migrations and is the root of the trees, so it is the first of similar nodes to be left empty.
+constexpr double root_share = 0.05;
+/// The empty nodes that must be as good as the selected ones, for each of those.
+constexpr double reserve_share = 0.12;
+/// Of the predicted time, for a new partition.
+constexpr double min_partition_gain = 0.12;
 constexpr double migration_bytes_per_second = 150e6;
 constexpr double migration_fixed_seconds = 0.1;
 /// Steal time that has lasted a second mostly lasts ten, so a migration is due when this share of its cost is lost.
 constexpr double due_cost_share = 0.25;
-/// A new partition costs this many times a replacement, and forgets what the Balancer has learned.
-constexpr double partition_cost_factor = 4;
+/// A new partition costs this many times a replacement, and discards what the Balancer has measured.
+constexpr double partition_cost_factor = 6;
 
 }  // namespace
 
@@ -40,66 +43,79 @@ void StealPolicy::Average::add_window(const NodeLoad& node, double memory_second
 }
 
 double StealPolicy::Average::get_share() const {
-  return steal_seconds / std::max(runnable_seconds, min_runnable_seconds);
+  return std::min(steal_seconds / std::max(runnable_seconds, min_runnable_seconds), max_steal_share);
 }
 
-void StealPolicy::add_window(const LoadWindow& window) {
+double StealPolicy::Node::get_expected_share() const { return std::max(recent.get_share(), loaded.get_share()); }
+
+void StealPolicy::add_window(const LoadWindow& window, bool is_set_up) {
   nodes_.resize(window.nodes.size());
   window_seconds_ = window.elapsed_seconds;
-  double busy_node_count = 0;
   worker_count_ = 0;
-  for (const NodeLoad& node : window.nodes) {
-    nodes_[node.node].recent.add_window(node, recent_memory_seconds);
-    nodes_[node.node].lasting.add_window(node, lasting_memory_seconds);
-    has_high_latency_ |= node.round_trip_seconds > 0;
-    worker_count_ += static_cast<double>(node.worker_count) / static_cast<double>(nodes_.size());
-    if (!node.tiles.empty())
-      busy_node_count += node.busy_seconds / std::max(node.elapsed_seconds, 1e-9F) / node.worker_count;
+  double busy_node_count = 0;
+  Nodes loaded_nodes;
+  for (const NodeLoad& load : window.nodes) {
+    Node& node = nodes_[load.node];
+    node.recent.add_window(load, recent_memory_seconds);
+    has_high_latency_ |= load.round_trip_seconds > 0;
+    worker_count_ += static_cast<double>(load.worker_count) / static_cast<double>(nodes_.size());
+    if (std::ranges::all_of(load.tiles, [](const TileLoad& tile) { return get_tile_count(tile.tile) == 1; })) {
+      node.loaded.steal_seconds *= std::exp(-load.elapsed_seconds / empty_memory_seconds);
+      continue;
+    }
+    node.loaded.add_window(load, loaded_memory_seconds);
+    loaded_nodes.push_back(load.node);
+    const double busy_share =
+        load.busy_seconds / std::max(load.elapsed_seconds, 1e-9F) / static_cast<float>(load.worker_count);
+    busy_node_count += busy_share * (1 - node.recent.get_share());
   }
-  busy_node_count_ = std::lerp(busy_node_count, busy_node_count_,
-                               busy_node_count_ == 0 ? 0 : std::exp(-window_seconds_ / recent_memory_seconds));
+  if (is_set_up || loaded_nodes.empty()) return;
+  const double wait_share =
+      1 - get_max_recent_share(loaded_nodes) - busy_node_count / static_cast<double>(loaded_nodes.size());
+  const double retention = is_calibrated() ? std::exp(-window_seconds_ / recent_memory_seconds) : 0;
+  busy_node_count_ = std::lerp(busy_node_count, busy_node_count_, retention);
+  wait_share_ = std::lerp(std::max(wait_share, 0.0), wait_share_, retention);
+  loop_seconds_ += window_seconds_;
+  experiment::note("Busy", busy_node_count_, wait_share_);
+  experiment::note("Share", get_max_recent_share(loaded_nodes), loaded_nodes.size());
 }
 
 bool StealPolicy::has_uneven_steal() const {
   if (!has_high_latency_) return false;
-  const auto [best, worst] = std::ranges::minmax(nodes_, {}, [](const Node& node) { return node.recent.get_share(); });
-  return worst.recent.get_share() - best.recent.get_share() >= min_share_difference;
+  const auto [best, worst] = std::ranges::minmax(nodes_, {}, &Node::get_expected_share);
+  return worst.get_expected_share() - best.get_expected_share() >= min_share_difference;
 }
 
-double StealPolicy::get_max_share(const Nodes& nodes) const {
-  return get_share(std::ranges::max(nodes, {}, [this](std::uint32_t node) { return get_share(node); }));
+bool StealPolicy::is_calibrated() const { return loop_seconds_ >= calibration_seconds; }
+
+double StealPolicy::get_max_recent_share(const Nodes& nodes) const {
+  double share = 0;
+  for (const std::uint32_t node : nodes) share = std::max(share, nodes_[node].recent.get_share());
+  return share;
 }
 
 StealPolicy::Nodes StealPolicy::rank_nodes() const {
   Nodes ranking(nodes_.size());
   std::iota(ranking.begin(), ranking.end(), 0);
   std::ranges::stable_sort(ranking, {}, [this](std::uint32_t node) {
-    return get_share(node) + nodes_[node].lasting.get_share() + (node == 0 ? root_share : 0);
+    return nodes_[node].get_expected_share() + (node == 0 ? root_share : 0);
   });
   return ranking;
 }
 
 StealPolicy::Nodes StealPolicy::replace_nodes(Nodes selected) const {
+  const auto get_recent_share = [this](std::uint32_t node) { return nodes_[node].recent.get_share(); };
   Nodes reserve = rank_nodes();
   std::erase_if(reserve, [&](std::uint32_t node) { return std::ranges::count(selected, node) != 0; });
   for (const std::uint32_t node : reserve) {
-    const auto worst = std::ranges::max_element(selected, {}, [this](std::uint32_t other) { return get_share(other); });
-    if (get_share(*worst) - std::max(get_share(node), nodes_[node].lasting.get_share()) >= min_share_difference)
-      *worst = node;
+    const auto worst = std::ranges::max_element(selected, {}, get_recent_share);
+    if (get_recent_share(*worst) - nodes_[node].get_expected_share() >= min_share_difference) *worst = node;
   }
   return selected;
 }
 
-std::size_t StealPolicy::choose_count(double field_bytes) const {
-  const auto node_count = static_cast<double>(nodes_.size());
-  if (!has_uneven_steal()) return nodes_.size();
-  const auto healthy_count = static_cast<double>(
-      std::ranges::count_if(nodes_, [](const Node& node) { return node.recent.get_share() <= max_healthy_share; }));
-  const double reserve_count = std::min(reserve_share * healthy_count, node_count - healthy_count);
-  const double count = std::max({healthy_count - reserve_count, busy_node_count_ / max_busy_share,
-                                 NodeSelector::min_kept_node_share * node_count,
-                                 field_bytes / NodeSelector::max_field_bytes_per_worker / worker_count_});
-  return static_cast<std::size_t>(std::ceil(std::min(count, node_count)));
+double StealPolicy::predict_time(std::size_t node_count, double max_share) const {
+  return (busy_node_count_ / static_cast<double>(node_count) + wait_share_) / (1 - max_share);
 }
 
 bool StealPolicy::add_loss(double& loss_seconds, double lost_share, double bytes) const {
@@ -109,7 +125,7 @@ bool StealPolicy::add_loss(double& loss_seconds, double lost_share, double bytes
 
 std::optional<StealPolicy::Nodes> StealPolicy::choose_replacements(const Nodes& selected, double field_bytes) {
   Nodes nodes = replace_nodes(selected);
-  const double gain = get_max_share(selected) - get_max_share(nodes);
+  const double gain = 1 - (1 - get_max_recent_share(selected)) / (1 - get_max_recent_share(nodes));
   if (!add_loss(replacement_loss_seconds_, gain >= min_share_difference / 2 ? gain : 0,
                 field_bytes / static_cast<double>(selected.size())))
     return std::nullopt;
@@ -118,20 +134,30 @@ std::optional<StealPolicy::Nodes> StealPolicy::choose_replacements(const Nodes& 
 
 std::optional<StealPolicy::Nodes> StealPolicy::choose_other_count(const Nodes& selected, double field_bytes,
                                                                   bool is_first_map) {
+  if (!is_calibrated()) return std::nullopt;
   Nodes nodes = rank_nodes();
-  nodes.resize(choose_count(field_bytes));
-  std::ranges::sort(nodes);
-  const auto old_count = static_cast<double>(selected.size());
-  const auto count = static_cast<double>(nodes.size());
-  double gain = get_max_share(replace_nodes(selected)) - get_max_share(nodes);
-  if (count > old_count && (nodes.size() == nodes_.size() || count >= min_growth_factor * old_count)) {
-    // Only the time in tasks shrinks, and the reserve is worth more than a small gain.
-    gain = due_cost_share * (std::min(gain, 0.0) + busy_node_count_ / old_count - busy_node_count_ / count);
-  } else if (count >= old_count || gain < min_share_difference) {
-    gain = 0;
+  const auto predict_time_of_best = [&](std::size_t count) {
+    const auto reserve_count = static_cast<std::size_t>(reserve_share * static_cast<double>(count));
+    return predict_time(count, nodes_[nodes[std::min(count + reserve_count, nodes.size()) - 1]].get_expected_share());
+  };
+  const double min_count = std::max(NodeSelector::min_kept_node_share * static_cast<double>(nodes.size()),
+                                    field_bytes / NodeSelector::max_field_bytes_per_worker / worker_count_);
+  std::size_t best_count = nodes.size();
+  for (std::size_t count = nodes.size(); static_cast<double>(count) >= min_count; --count) {
+    if (predict_time_of_best(count) < predict_time_of_best(best_count)) best_count = count;
   }
-  if (!add_loss(count_loss_seconds_, gain, partition_cost_factor * field_bytes / count) && !(is_first_map && gain > 0))
-    return std::nullopt;
+  const double old_time = std::min(1.0, predict_time(selected.size(), get_max_recent_share(replace_nodes(selected))));
+  double gain = old_time - predict_time_of_best(best_count);
+  // Without steal time, the Balancer may as well have all nodes.
+  if (!has_uneven_steal()) {
+    best_count = nodes.size();
+    gain = min_partition_gain;
+  }
+  if (best_count == selected.size() || gain < min_partition_gain) gain = 0;
+  const double bytes = partition_cost_factor * field_bytes / static_cast<double>(best_count);
+  if (!add_loss(count_loss_seconds_, gain, bytes) && !(is_first_map && gain > 0)) return std::nullopt;
+  nodes.resize(best_count);
+  std::ranges::sort(nodes);
   return nodes;
 }
 

@@ -240,7 +240,10 @@ void EventLoop::handle_tick(Duration idle_duration) {
         : oldest->is_transfer()                                                                                    ? 0
                                                                                                                    : 2;
     experiment::wait_ns[kind] += (now_ - std::exchange(previous, now_)).count();
-    if (oldest != nullptr) experiment::position = scheduler_.get_oldest_position();
+    if (oldest != nullptr)
+      experiment::position = scheduler_.get_oldest_position();
+    else if (experiment::position == 0)
+      experiment::position = 1;
   }
   long_task_limit_.update(get_loop_time(), first_pending,
                           oldest != nullptr && oldest->kind == OperationKind::task ? oldest->task : nullptr);
