@@ -62,6 +62,8 @@ void CollectiveTuner::find_empty_nodes() {
   std::set<std::uint64_t> tile_counts;
   for (const Handle handle : registry_.list_live_fields())
     tile_counts.insert(registry_.get_field(registry_.find_field_key(handle)).get_tile_count());
+  // Node 0 keeps the only tile of a partition, however slow its machine is.
+  if (tile_counts.size() > 1) tile_counts.erase(1);
   // Without fields, all launches use all nodes.
   std::vector<bool> has_tiles(layout_.node_count, tile_counts.empty());
   for (const std::uint64_t tile_count : tile_counts) {
@@ -69,7 +71,7 @@ void CollectiveTuner::find_empty_nodes() {
   }
   tile_counts_ = std::move(tile_counts);
   Nodes empty_nodes;
-  for (std::uint32_t node = 1; node < layout_.node_count; ++node) {
+  for (std::uint32_t node = 0; node < layout_.node_count; ++node) {
     if (!has_tiles[node]) empty_nodes.push_back(node);
   }
   if (empty_nodes == traits_.empty_nodes) return;

@@ -12,7 +12,7 @@ namespace {
 /// wake its receiver.
 constexpr std::uint32_t max_sleeping_node_count = 4;
 constexpr std::uint32_t max_spinning_node_count = 256;
-/// With a high latency, so many nodes all exchange their values, and so many send them to node 0.
+/// With a high latency, so many nodes all exchange their values, and so many send them to one node.
 constexpr std::uint32_t max_root_count = 8;
 constexpr std::uint32_t max_star_node_count = 32;
 
@@ -39,7 +39,7 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high
   return parents;
 }
 
-/// The empty nodes form one subtree of node 0, of at most three levels. They are often the slowest machines.
+/// The empty nodes form one subtree of the first other node, of at most three levels. They are often the slowest machines.
 std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const MachineTraits& traits) {
   const std::vector<std::uint32_t>& empty_nodes = traits.empty_nodes;
   std::vector<std::uint32_t> other_nodes;
@@ -47,7 +47,7 @@ std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const Ma
     if (!std::ranges::binary_search(empty_nodes, node)) other_nodes.push_back(node);
   }
   const std::vector<std::uint32_t> forest = choose_forest(other_nodes.size(), traits.has_high_latency);
-  std::vector<std::uint32_t> parents(node_count);
+  std::vector<std::uint32_t> parents(node_count, other_nodes.front());
   for (std::size_t index = 0; index < forest.size(); ++index) parents[other_nodes[index]] = other_nodes[forest[index]];
   const std::uint32_t fan_out = compute_square_root_ceiling(empty_nodes.size());
   for (std::size_t index = 1; index < empty_nodes.size(); ++index)
