@@ -295,9 +295,12 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   diffuse_load(diffused, wait_share);
   if (method_ == BalancingMethod::diffusion) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a
-  // distant idle region. After one partition, another helps them only if it removes peers.
+  // distant idle region. After one partition, another helps them only if it removes peers. Nor
+  // does it repay its transfers between machines.
   const bool is_waiting = wait_share > min_waiting_share;
-  if (is_waiting && !is_initial_map && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
+  if ((is_waiting || model_.has_high_latency()) && !is_initial_map &&
+      get_mean_peer_count(current) <= max_planar_peer_count)
+    return diffused;
   const bool is_first_large_plan =
       is_waiting && is_initial_map && (is_latency_bound_start(wait_share) || is_large_plan(current, diffused));
   if (window_count_ < next_partition_window_ && !is_first_large_plan) return diffused;

@@ -2,14 +2,20 @@
 
 #include <algorithm>
 #include <utility>
+
+#include "data/registry.hpp"
 #include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
 
-/// Replaces each home of the tiles of `tile_counts`, other than that of a one-tile partition.
+/// A program may have a new point count in each launch, and each needs a migration.
+constexpr std::size_t max_placed_tile_count_kinds = 16;
+
+/// Replaces each home of the tiles of `tile_counts` and of all assignments, other than that of a one-tile partition.
 template <class GetHome>
-TileMap replace_homes(TileMap tile_map, const std::set<std::uint32_t>& tile_counts, const GetHome& get_home) {
+TileMap replace_homes(TileMap tile_map, std::set<std::uint32_t> tile_counts, const GetHome& get_home) {
+  for (const auto& [tile_count, homes] : tile_map.get_assignments()) tile_counts.insert(tile_count);
   for (const std::uint32_t tile_count : tile_counts) {
     if (tile_count <= 1) continue;
     std::vector<std::uint32_t> homes = tile_map.get_homes(tile_count);
@@ -23,8 +29,8 @@ TileMap replace_homes(TileMap tile_map, const std::set<std::uint32_t>& tile_coun
 
 std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const TileMap& tile_map,
                                                     const NodeSelector::Fields& fields) {
-  steal_policy_.add_window(window, should_skip_window_ || (!has_planned_ && !balancer_->has_model()));
   if (std::exchange(should_skip_window_, false)) return std::nullopt;
+  steal_policy_.add_window(window, selector_.get_selected_nodes(), !has_planned_ && !balancer_->has_model());
   if (!has_planned_ && steal_policy_.has_uneven_steal()) adopt_selection(tile_map, fields);
   const bool uses_all_nodes = selector_.get_selected_nodes().size() == tile_map.get_node_count();
   if (selector_.has_trial() || (uses_all_nodes && !steal_policy_.has_uneven_steal())) {
@@ -34,9 +40,11 @@ std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const Til
       return target;
     }
   }
+  std::optional<TileMap> target =
+      uses_all_nodes || selector_.has_trial() ? std::nullopt : place_new_tile_counts(window, tile_map);
   std::vector<TileMove> moves = balancer_->add_window(selector_.restrict_window(std::move(window)),
                                                       selector_.restrict_tile_map(tile_map), fields.bytes);
-  std::optional<TileMap> target = selector_.has_trial() ? std::nullopt : avoid_steal_time(tile_map, fields);
+  if (!target && !selector_.has_trial()) target = avoid_steal_time(tile_map, fields);
   is_selection_migrating_ = should_skip_window_ = target.has_value();
   if (target) {
     steal_policy_.reset_losses();
@@ -65,6 +73,27 @@ void PlacementPlanner::adopt_selection(const TileMap& tile_map, const NodeSelect
   has_planned_ = true;
 }
 
+std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow& window, TileMap tile_map) {
+  const TileMap::Assignments& assignments = tile_map.get_assignments();
+  if (assignments.empty()) return std::nullopt;
+  const std::vector<std::uint32_t> reference_homes = assignments.rbegin()->second;
+  const std::size_t old_size = assignments.size();
+  for (const NodeLoad& node : window.nodes) {
+    for (const TileLoad& load : node.tiles) {
+      const std::uint32_t tile_count = get_tile_count(load.tile);
+      if (tile_count == 1 || tile_count > max_tile_count || assignments.contains(tile_count) ||
+          assignments.size() >= max_placed_tile_count_kinds)
+        continue;
+      std::vector<std::uint32_t> homes(tile_count);
+      for (std::size_t tile = 0; tile < tile_count; ++tile)
+        homes[tile] = reference_homes[tile * reference_homes.size() / tile_count];
+      tile_map.set_homes(tile_count, std::move(homes));
+    }
+  }
+  if (assignments.size() == old_size) return std::nullopt;
+  return tile_map;
+}
+
 std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields) {
   const std::vector<std::uint32_t> old_nodes = selector_.get_selected_nodes();
   if (old_nodes.size() == tile_map.get_node_count() && !steal_policy_.has_uneven_steal()) return std::nullopt;
@@ -83,9 +112,7 @@ std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_ma
   experiment::note("swap",
                    std::ranges::count_if(*nodes, [&](auto n) { return std::ranges::count(old_nodes, n) == 0; }));
   selector_.set_selected_nodes(*nodes);
-  std::set<std::uint32_t> tile_counts = fields.tile_counts;
-  for (const auto& [tile_count, homes] : tile_map.get_assignments()) tile_counts.insert(tile_count);
-  return replace_homes(tile_map, tile_counts, [&](std::uint32_t home) {
+  return replace_homes(tile_map, fields.tile_counts, [&](std::uint32_t home) {
     const auto node = std::ranges::find(old_nodes, home);
     return node != old_nodes.end() ? (*nodes)[node - old_nodes.begin()] : home;
   });

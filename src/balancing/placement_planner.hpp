@@ -22,6 +22,8 @@ class PlacementPlanner {
  private:
   /// A restored tile map may have the selection of an earlier epoch.
   void adopt_selection(const TileMap& tile_map, const NodeSelector::Fields& fields);
+  /// A tile count without an assignment has blocks on all nodes. This gives it the homes of the largest one that has.
+  static std::optional<TileMap> place_new_tile_counts(const LoadWindow& window, TileMap tile_map);
   std::optional<TileMap> avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields);
 
   NodeSelector selector_;
@@ -29,7 +31,7 @@ class PlacementPlanner {
   std::optional<Balancer> balancer_{std::in_place};  ///< Never empty. It knows only the selected nodes.
   bool has_planned_ = false;
   bool is_selection_migrating_ = false;  ///< The last tile map is not the balancer's.
-  bool should_skip_window_ = false;      ///< It may have tasks of nodes that have been replaced.
+  bool should_skip_window_ = false;      ///< It has a migration, and tasks of the replaced nodes.
 };
 
 }  // namespace reprise

@@ -10,7 +10,7 @@
 namespace reprise {
 namespace {
 
-constexpr double recent_memory_seconds = 1;
+constexpr double recent_memory_seconds = 1.5;
 constexpr double loaded_memory_seconds = 10;
 /// An empty machine is tried again when its steal time has faded, since nothing else shows that this has ended.
 constexpr double empty_memory_seconds = 120;
@@ -20,19 +20,19 @@ constexpr double calibration_seconds = 0.8;
 constexpr double min_runnable_seconds = 0.1;
 constexpr double max_steal_share = 0.9;
 /// Smaller differences between two steal shares come and go faster than tiles move.
-constexpr double min_share_difference = 0.15;
+constexpr double min_share_difference = 0.25;
 /// Node 0 plans the migrations and is the root of the trees, so it is the first of similar nodes to be left empty.
 constexpr double root_share = 0.05;
 /// The empty nodes that must be as good as the selected ones, for each of those.
 constexpr double reserve_share = 0.12;
 /// Of the predicted time, for a new partition.
 constexpr double min_partition_gain = 0.12;
-constexpr double migration_bytes_per_second = 150e6;
+constexpr double migration_bytes_per_second = 100e6;
 constexpr double migration_fixed_seconds = 0.1;
 /// Steal time that has lasted a second mostly lasts ten, so a migration is due when this share of its cost is lost.
-constexpr double due_cost_share = 0.25;
+constexpr double due_cost_share = 0.3;
 /// A new partition costs this many times a replacement, and discards what the Balancer has measured.
-constexpr double partition_cost_factor = 6;
+constexpr double partition_cost_factor = 4;
 
 }  // namespace
 
@@ -48,36 +48,33 @@ double StealPolicy::Average::get_share() const {
 
 double StealPolicy::Node::get_expected_share() const { return std::max(recent.get_share(), loaded.get_share()); }
 
-void StealPolicy::add_window(const LoadWindow& window, bool is_set_up) {
+void StealPolicy::add_window(const LoadWindow& window, const Nodes& selected, bool is_set_up) {
   nodes_.resize(window.nodes.size());
   window_seconds_ = window.elapsed_seconds;
   worker_count_ = 0;
   double busy_node_count = 0;
-  Nodes loaded_nodes;
   for (const NodeLoad& load : window.nodes) {
     Node& node = nodes_[load.node];
     node.recent.add_window(load, recent_memory_seconds);
     has_high_latency_ |= load.round_trip_seconds > 0;
     worker_count_ += static_cast<double>(load.worker_count) / static_cast<double>(nodes_.size());
-    if (std::ranges::all_of(load.tiles, [](const TileLoad& tile) { return get_tile_count(tile.tile) == 1; })) {
+    if (std::ranges::count(selected, load.node) == 0) {
       node.loaded.steal_seconds *= std::exp(-load.elapsed_seconds / empty_memory_seconds);
       continue;
     }
     node.loaded.add_window(load, loaded_memory_seconds);
-    loaded_nodes.push_back(load.node);
     const double busy_share =
         load.busy_seconds / std::max(load.elapsed_seconds, 1e-9F) / static_cast<float>(load.worker_count);
     busy_node_count += busy_share * (1 - node.recent.get_share());
   }
-  if (is_set_up || loaded_nodes.empty()) return;
-  const double wait_share =
-      1 - get_max_recent_share(loaded_nodes) - busy_node_count / static_cast<double>(loaded_nodes.size());
+  if (is_set_up) return;
+  const double wait_share = 1 - get_max_recent_share(selected) - busy_node_count / static_cast<double>(selected.size());
   const double retention = is_calibrated() ? std::exp(-window_seconds_ / recent_memory_seconds) : 0;
   busy_node_count_ = std::lerp(busy_node_count, busy_node_count_, retention);
   wait_share_ = std::lerp(std::max(wait_share, 0.0), wait_share_, retention);
   loop_seconds_ += window_seconds_;
   experiment::note("Busy", busy_node_count_, wait_share_);
-  experiment::note("Share", get_max_recent_share(loaded_nodes), loaded_nodes.size());
+  experiment::note("Share", get_max_recent_share(selected), selected.size());
 }
 
 bool StealPolicy::has_uneven_steal() const {

@@ -17,7 +17,7 @@ class StealPolicy {
   using Nodes = std::vector<std::uint32_t>;
 
   /// Call it for every window, with all nodes. `is_set_up` says that the window's tasks are not those of the loop.
-  void add_window(const LoadWindow& window, bool is_set_up);
+  void add_window(const LoadWindow& window, const Nodes& selected, bool is_set_up);
   /// Whether the latency is high, and some node has a much higher steal share than another.
   [[nodiscard]] bool has_uneven_steal() const;
   /// Whether enough of the loop has been measured for a choice.
@@ -42,7 +42,8 @@ class StealPolicy {
   };
   struct Node {
     Average recent;
-    /// Of the windows with tiles. A busy host still runs a machine that asks for little, so the others prove nothing.
+    /// Of the windows in which it was selected. A busy host still runs a machine that asks for little, so the others
+    /// prove nothing.
     Average loaded;
 
     [[nodiscard]] double get_expected_share() const;

@@ -178,7 +178,7 @@ void EventLoop::wait_for_event() {
   flush_complete_frames();
   // Another worker wakes this thread only when it finishes the oldest operation.
   Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
-  const Duration idle_start_time = std::max(last_run_time_, last_frame_time_);
+  const Duration idle_start_time = experiment::has(256) ? last_run_time_ : std::max(last_run_time_, last_frame_time_);
   const Duration idle_duration = now_ - idle_start_time;
   waits_.record_wait(idle_start_time, now_);
   // The hops of a reduction between machines can take milliseconds each, and every wake-up would add to them.

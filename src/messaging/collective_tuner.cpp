@@ -7,7 +7,11 @@ namespace {
 
 using Nodes = std::vector<std::uint32_t>;
 
-enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2 };
+enum NodeFlag : std::uint8_t { spinning_flag = 1, high_latency_flag = 2, very_high_latency_flag = 4 };
+
+constexpr Duration very_high_round_trip_time = std::chrono::microseconds(500);
+/// So many collectives after the empty nodes have changed, the tree is fitted to the new peers.
+constexpr std::uint64_t refit_call_count = 32;
 
 /// The nodes that get at least a quarter as many messages as the one that gets most.
 Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
@@ -37,6 +41,7 @@ MachineTraits parse_traits(std::string_view flags) {
   for (const char node_flags : flags) {
     traits.are_all_spinning &= (node_flags & spinning_flag) != 0;
     traits.has_high_latency |= (node_flags & high_latency_flag) != 0;
+    traits.has_very_high_latency |= (node_flags & very_high_latency_flag) != 0;
   }
   return traits;
 }
@@ -77,13 +82,17 @@ void CollectiveTuner::find_empty_nodes() {
   if (empty_nodes == traits_.empty_nodes) return;
   traits_.empty_nodes = std::move(empty_nodes);
   collectives_.choose_critical_patterns(traits_);
+  if (!traits_.has_high_latency) return;
+  messenger_.take_transfer_counts();
+  next_call_count_ = collectives_.get_call_count() + refit_call_count;
 }
 
 void CollectiveTuner::tune_collectives(StreamMark mark) {
   next_call_count_ = collectives_.get_call_count() * growth_factor;
   Nodes report = list_frequent_peers(messenger_.take_transfer_counts());
-  const bool has_high_latency = messenger_.measure_high_round_trip_time().has_value();
-  report.push_back((may_spin_ ? spinning_flag : 0) | (has_high_latency ? high_latency_flag : 0));
+  const std::optional<Duration> round_trip_time = messenger_.measure_high_round_trip_time();
+  report.push_back((may_spin_ ? spinning_flag : 0) | (round_trip_time ? high_latency_flag : 0) |
+                   (round_trip_time >= very_high_round_trip_time ? very_high_latency_flag : 0));
   std::string entry;
   append_entry(entry, layout_.node_index, view_elements(report));
   std::string choice;

@@ -47,9 +47,11 @@ bool Collectives::start_if_critical(StreamMark mark, Reduction reduction,
   const std::size_t critical_count = std::ranges::count_if(recent_results_, [](const auto& future) {
     return future && (*future)->is_used && (*future)->first_use_position - (*future)->position <= max_critical_distance;
   });
-  // A wait needs the digests of all nodes, and a full reduction compares them sooner than a further collective.
-  const bool is_awaited =
-      std::ranges::any_of(recent_results_, [](const auto& future) { return future && (*future)->is_logged; });
+  // A wait needs the digests of all nodes, and a full reduction compares them sooner than a further collective. If the
+  // program waits for few of its reductions, that collective runs beside those that precede the wait.
+  const std::size_t awaited_count =
+      std::ranges::count_if(recent_results_, [](const auto& future) { return future && (*future)->is_logged; });
+  const bool is_awaited = 2 * awaited_count > recent_results_.size();
   recent_results_[recent_result_count_++ % recent_results_.size()].emplace(result);
   if (2 * critical_count < recent_results_.size()) return false;
   ++call_count_;

@@ -15,6 +15,8 @@ constexpr std::uint32_t max_spinning_node_count = 256;
 /// With a high latency, so many nodes all exchange their values, and so many send them to one node.
 constexpr std::uint32_t max_root_count = 8;
 constexpr std::uint32_t max_star_node_count = 32;
+/// A node with several cores handles so many frames in the time of one very slow hop.
+constexpr std::uint32_t max_wide_star_node_count = 128;
 
 std::uint32_t compute_square_root_ceiling(std::size_t value) {
   std::uint32_t root = 1;
@@ -23,12 +25,13 @@ std::uint32_t compute_square_root_ceiling(std::size_t value) {
 }
 
 /// Trees over `node_count` nodes that all have values.
-std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high_latency) {
+std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, const MachineTraits& traits) {
   std::vector<std::uint32_t> parents(node_count);
   if (node_count <= max_fan_out * max_fan_out) {
     // A group's root handles a frame for each member and for each group, so both counts are about equal.
     std::uint32_t group_size = compute_square_root_ceiling(node_count);
-    if (has_high_latency && node_count <= max_star_node_count)
+    const bool is_wide = traits.has_very_high_latency && traits.are_all_spinning;
+    if (traits.has_high_latency && node_count <= (is_wide ? max_wide_star_node_count : max_star_node_count))
       group_size = node_count <= max_root_count ? 1 : node_count;
     for (std::uint32_t node = 0; node < node_count; ++node) parents[node] = node - node % group_size;
     return parents;
@@ -39,19 +42,24 @@ std::vector<std::uint32_t> choose_forest(std::uint32_t node_count, bool has_high
   return parents;
 }
 
-/// The empty nodes form one subtree of the first other node, of at most three levels. They are often the slowest machines.
+/// The empty nodes are often the slowest machines, so they are leaves of the others, unless those are very few.
 std::vector<std::uint32_t> choose_all_parents(std::uint32_t node_count, const MachineTraits& traits) {
   const std::vector<std::uint32_t>& empty_nodes = traits.empty_nodes;
   std::vector<std::uint32_t> other_nodes;
   for (std::uint32_t node = 0; node < node_count; ++node) {
     if (!std::ranges::binary_search(empty_nodes, node)) other_nodes.push_back(node);
   }
-  const std::vector<std::uint32_t> forest = choose_forest(other_nodes.size(), traits.has_high_latency);
-  std::vector<std::uint32_t> parents(node_count, other_nodes.front());
+  const std::vector<std::uint32_t> forest = choose_forest(other_nodes.size(), traits);
+  std::vector<std::uint32_t> parents(node_count);
   for (std::size_t index = 0; index < forest.size(); ++index) parents[other_nodes[index]] = other_nodes[forest[index]];
-  const std::uint32_t fan_out = compute_square_root_ceiling(empty_nodes.size());
-  for (std::size_t index = 1; index < empty_nodes.size(); ++index)
-    parents[empty_nodes[index]] = empty_nodes[(index - 1) / fan_out];
+  const std::size_t fan_out = std::max<std::size_t>(max_fan_out, compute_square_root_ceiling(empty_nodes.size()));
+  const std::size_t direct_count = fan_out * other_nodes.size();
+  for (std::size_t index = 0; index < empty_nodes.size(); ++index) {
+    // The first of the other nodes is a root, and has the most frames.
+    parents[empty_nodes[index]] = index < direct_count
+                                      ? other_nodes[other_nodes.size() - 1 - index % other_nodes.size()]
+                                      : empty_nodes[index % direct_count];
+  }
   return parents;
 }
 

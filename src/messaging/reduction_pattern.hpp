@@ -29,6 +29,7 @@ ReductionPattern create_tree_pattern(std::uint32_t node_index, std::span<const s
 struct MachineTraits {
   bool are_all_spinning = false;
   bool has_high_latency = false;  ///< On some link, a hop takes longer than sending a frame to each of several peers.
+  bool has_very_high_latency = false;  ///< On some link, a round trip takes half a millisecond.
   /// The nodes that have no tile other than that of a one-tile partition, in ascending order. Never all of them.
   std::vector<std::uint32_t> empty_nodes{};
 };
