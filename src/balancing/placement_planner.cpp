@@ -73,11 +73,11 @@ void PlacementPlanner::adopt_selection(const TileMap& tile_map, const NodeSelect
   has_planned_ = true;
 }
 
-std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow& window, TileMap tile_map) {
-  const TileMap::Assignments& assignments = tile_map.get_assignments();
+std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow& window, const TileMap& tile_map) {
+  TileMap target = tile_map;
+  const TileMap::Assignments& assignments = target.get_assignments();
   if (assignments.empty()) return std::nullopt;
   const std::vector<std::uint32_t> reference_homes = assignments.rbegin()->second;
-  const std::size_t old_size = assignments.size();
   for (const NodeLoad& node : window.nodes) {
     for (const TileLoad& load : node.tiles) {
       const std::uint32_t tile_count = get_tile_count(load.tile);
@@ -87,11 +87,11 @@ std::optional<TileMap> PlacementPlanner::place_new_tile_counts(const LoadWindow&
       std::vector<std::uint32_t> homes(tile_count);
       for (std::size_t tile = 0; tile < tile_count; ++tile)
         homes[tile] = reference_homes[tile * reference_homes.size() / tile_count];
-      tile_map.set_homes(tile_count, std::move(homes));
+      target.set_homes(tile_count, std::move(homes));
     }
   }
-  if (assignments.size() == old_size) return std::nullopt;
-  return tile_map;
+  if (tile_map.list_moves(target).empty()) return std::nullopt;
+  return target;
 }
 
 std::optional<TileMap> PlacementPlanner::avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields) {

@@ -23,7 +23,7 @@ class PlacementPlanner {
   /// A restored tile map may have the selection of an earlier epoch.
   void adopt_selection(const TileMap& tile_map, const NodeSelector::Fields& fields);
   /// A tile count without an assignment has blocks on all nodes. This gives it the homes of the largest one that has.
-  static std::optional<TileMap> place_new_tile_counts(const LoadWindow& window, TileMap tile_map);
+  static std::optional<TileMap> place_new_tile_counts(const LoadWindow& window, const TileMap& tile_map);
   std::optional<TileMap> avoid_steal_time(const TileMap& tile_map, const NodeSelector::Fields& fields);
 
   NodeSelector selector_;
