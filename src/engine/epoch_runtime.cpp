@@ -1,6 +1,7 @@
 #include "engine/epoch_runtime.hpp"
 
 #include "files/server_link.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -52,6 +53,8 @@ void EpochRuntime::stop_threads() {
 
 void EpochRuntime::wait_for_value(FutureState& future) {
   if (std::exchange(future.is_unverified, false)) future_router_.start_verification();
+  experiment::note("Rwait");
+  struct End { ~End() { experiment::note("Rreturn"); } } end;
   if (load_monitor_) load_monitor_->record_wait(future.position);
   // The program may next change a file that the task has read, which restarts the run unless the task has finished.
   block_until([&] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stream/combination.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -45,7 +46,7 @@ void FutureRouter::start_replication(FutureState& future) {
 
 void FutureRouter::start_verification() {
   ++open_replication_count_;
-  engine_.start_collective({.on_result = [this](const std::string&) { --open_replication_count_; }});
+  engine_.start_collective({.on_result = [this](const std::string&) { experiment::note("Rverified"); --open_replication_count_; }});
 }
 
 void FutureRouter::start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "stream/combination.hpp"
+#include "platform/experiment.hpp"
 
 namespace reprise {
 namespace {
@@ -51,6 +52,7 @@ void AllReducer::start_reduction(StreamMark mark, Reduction reduction, std::span
   result.is_unverified = may_omit_empty_nodes && started_count_ % full_reduction_interval != 0;
   const auto& pattern = patterns_[result.is_unverified ? 1 : 0];
   if (state.pattern != pattern) state.pattern = pattern;
+  experiment::note("Rissue", state.index);
   state.reduction = reduction;
   state.environment = get_float_environment();
   state.value_count = 0;
@@ -70,6 +72,7 @@ void AllReducer::start_reduction(StreamMark mark, Reduction reduction, std::span
 
 void AllReducer::complete_input(State& state) {
   if (--state.pending_input_count != 0) return;
+  experiment::note("Rinput", state.index, (*state.result)->is_unverified);
   state.message.resize(sizeof(Header));
   const auto append_record = [&state](Ordinal ordinal, std::string_view value) {
     state.message.append(view_bytes(ordinal)).append(value);
@@ -160,6 +163,7 @@ std::string AllReducer::fold_records(const State& state) {
 }
 
 void AllReducer::finish_reduction(State& state) {
+  experiment::note("Rdone", state.index);
   FutureState& future = **state.result;
   future.value = state.has_result ? state.message.substr(sizeof(Header)) : fold_records(state);
   if (future.value.size() != future.type.size && !future.has_overflow())

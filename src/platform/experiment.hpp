@@ -31,7 +31,7 @@ inline long get_log() {
 }
 inline void note(const char* name, double a = 0, double b = 0) {
   char line[200];
-  const int n = snprintf(line, sizeof line, "E %.3f %s %.9g %.9g\n", wall(), name, a, b);
+  const int n = snprintf(line, sizeof line, "E %.4f %s %.9g %.9g\n", wall(), name, a, b);
   if (get_log() >= 0) raw(SYS_write, get_log(), (long)line, n);
 }
 inline void start() {
