@@ -9,6 +9,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "cli/recorded_membership.hpp"
 #include "cli/run_directory.hpp"
+#include "cluster/job_command.hpp"
 #include "cluster/printed_lines.hpp"
 
 namespace reprise::cli {
@@ -16,67 +17,68 @@ namespace {
 
 constexpr const char* job_commands_name = "job-commands";
 
-/// Splits `text` at its last colon.
-std::pair<std::string, std::string> split_suffix(const std::string& text) {
-  const std::size_t separator = text.rfind(':');
-  if (separator == std::string::npos) return {};
-  return {text.substr(0, separator), text.substr(separator + 1)};
+using cluster::JobCommand;
+
+/// The result has no key.
+JobCommand parse_job_id(const std::string& job_id) {
+  return cluster::parse_job_command(job_id + ':').value_or(JobCommand{});
 }
 
-std::uint64_t parse_restart_count(const std::string& job_id) {
-  return std::strtoull(split_suffix(job_id).second.c_str(), nullptr, 10);
-}
-
-/// The ids of the job's commands in all starts.
-std::vector<std::string> list_job_commands(const RunCommands& commands, const std::string& job_id) {
-  std::vector<std::string> ids;
-  for (const RunCommand& command : commands) {
-    if (split_suffix(split_suffix(command.id).first).first == split_suffix(job_id).first) ids.push_back(command.id);
+/// The job's commands in all starts.
+std::vector<JobCommand> list_job_commands(const RunCommands& commands, const std::string& job_id) {
+  std::vector<JobCommand> job_commands;
+  for (const RunCommand& entry : commands) {
+    const std::optional<JobCommand> command = cluster::parse_job_command(entry.id);
+    if (command && command->job_name == parse_job_id(job_id).job_name) job_commands.push_back(*command);
   }
-  return ids;
+  return job_commands;
 }
 
 /// Whether the job's last command is of an earlier start. One start of a job may have several commands.
 bool has_earlier_start(const RunCommands& commands, const std::string& job_id) {
-  const std::vector<std::string> ids = list_job_commands(commands, job_id);
-  return !ids.empty() && parse_restart_count(split_suffix(ids.back()).first) < parse_restart_count(job_id);
+  const std::vector<JobCommand> job_commands = list_job_commands(commands, job_id);
+  return !job_commands.empty() && job_commands.back().restart_count < parse_job_id(job_id).restart_count;
 }
 
 bool has_start_with_several_commands(const RunCommands& commands, const std::string& job_id) {
-  const std::vector<std::string> ids = list_job_commands(commands, job_id);
-  return std::ranges::adjacent_find(ids, {}, [](const std::string& id) { return split_suffix(id).first; }) != ids.end();
+  const std::vector<JobCommand> job_commands = list_job_commands(commands, job_id);
+  return std::ranges::adjacent_find(job_commands, {}, &JobCommand::restart_count) != job_commands.end();
 }
 
-/// The part of a command id that is equal in each start of a job. It is empty without `--job-id`.
+/// It is empty without `--job-id`.
 std::string get_command_key(const std::string& command_id) {
-  const std::string suffix = split_suffix(command_id).second;
-  return suffix.substr(0, suffix.find('-'));
+  return cluster::parse_job_command(command_id).value_or(JobCommand{}).key;
 }
 
 /// Whether the newest checkpoint is from an earlier start of this `--resume-from`, and not from another member of an
-/// ensemble. Members with equal arguments differ in their code or inputs, and so need `--accept-changed-program`.
+/// ensemble. Members whose code or earlier inputs differ have `--accept-changed-program`.
 bool has_saved_own_branch(const JobProgress& progress, const RunOptions& options) {
-  return get_command_key(progress.saved_command_id) == get_command_key(options.command_id) &&
+  const std::string key = get_command_key(options.command_id);
+  return get_command_key(progress.saved_command_id) == key && !progress.ambiguous_keys.contains(key) &&
          !(options.is_changed_program_accepted && (progress.has_several_commands || progress.has_finished));
 }
 
 std::string format_job_command(const RunOptions& options) {
-  return split_suffix(options.job_id).first + ' ' + get_command_key(options.command_id);
+  return cluster::parse_job_command(options.command_id).value().get_name();
 }
 
-bool is_job_command_recorded(const RunOptions& options) {
+/// The results of format_job_command() for the job's commands that have started a run, oldest first.
+std::vector<std::string> read_recorded_commands(const RunOptions& options) {
+  std::vector<std::string> lines;
   std::ifstream file(Path(options.run_directory) / job_commands_name);
   for (std::string line; std::getline(file, line);) {
-    if (line == format_job_command(options)) return true;
+    if (line.substr(0, line.rfind(' ')) == parse_job_id(options.job_id).job_name) lines.push_back(line);
   }
-  return false;
+  return lines;
 }
 
 /// Whether an earlier start has run this command, and a later command of the job has overwritten its run. A command
 /// whose arguments vary from start to start has no record, and continues the job's run.
 bool is_overwritten_command(const JobProgress& progress, const RunOptions& options) {
-  return !options.is_resume && !progress.are_keys_truncated &&
-         !progress.command_keys.contains(get_command_key(options.command_id)) && is_job_command_recorded(options);
+  if (options.is_resume || progress.command_keys.contains(get_command_key(options.command_id))) return false;
+  const std::vector<std::string> lines = read_recorded_commands(options);
+  const std::string own_line = format_job_command(options);
+  return std::ranges::count(lines, own_line) != 0 && (!progress.are_keys_truncated || lines.back() != own_line);
 }
 
 bool has_reported_checkpoint(const Path& run_directory) {
@@ -96,6 +98,7 @@ void JobProgress::merge(const JobProgress& other) {
   }
   has_finished |= other.saved_epoch == saved_epoch && other.has_finished;
   command_keys.insert(other.command_keys.begin(), other.command_keys.end());
+  ambiguous_keys.insert(other.ambiguous_keys.begin(), other.ambiguous_keys.end());
   are_keys_truncated |= other.are_keys_truncated;
   has_saved |= other.has_saved;
   has_several_commands |= other.has_several_commands;
@@ -111,7 +114,7 @@ std::string generate_command_id(const RunOptions& options) {
   return fmt::format("{}:{:016x}-{}", options.job_id, cluster::hash_command(words, false), token);
 }
 
-bool is_requeued(const std::string& job_id) { return parse_restart_count(job_id) != 0; }
+bool is_requeued(const std::string& job_id) { return parse_job_id(job_id).restart_count != 0; }
 
 JobProgress read_job_progress(const std::string& job_id, const Path& run_directory, const Path& checkpoint_directory) {
   JobProgress progress;
@@ -126,6 +129,9 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
     if (has_earlier_start(state.commands, job_id)) {
       progress.started_nodes.insert(state.node);
       progress.has_several_commands |= has_start_with_several_commands(state.commands, job_id);
+      for (const JobCommand& command : list_job_commands(state.commands, job_id)) {
+        if (is_key_ambiguous(state.commands, command)) progress.ambiguous_keys.insert(command.key);
+      }
       if (!progress.has_saved) progress.run_id = state.run.run_id;
       if (!state.lineage || !has_earlier_start(state.lineage->commands, job_id)) continue;
       progress.has_saved = true;
@@ -147,7 +153,9 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
 }
 
 void record_job_command(const RunOptions& options) {
-  if (options.job_id.empty() || options.is_resume || is_job_command_recorded(options)) return;
+  if (options.job_id.empty() || options.is_resume) return;
+  const std::vector<std::string> lines = read_recorded_commands(options);
+  if (!lines.empty() && lines.back() == format_job_command(options)) return;
   std::ofstream(Path(options.run_directory) / job_commands_name, std::ios::app) << format_job_command(options) << '\n';
 }
 

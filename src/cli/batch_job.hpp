@@ -14,19 +14,20 @@ struct JobProgress {
   bool has_saved = false;          ///< The job has saved a checkpoint.
   bool has_other_state = false;    ///< A node has a state that precedes the job.
   bool has_run_files = false;
-  bool has_several_commands = false;   ///< In one start.
-  std::string run_id;                  ///< Of the states in `started_nodes`.
-  std::uint64_t saved_epoch = 0;       ///< Of the newest record with a checkpoint of the job.
-  bool has_finished = false;           ///< That record's checkpoint is at the end of its program.
-  std::string saved_command_id;        ///< Of the command that has saved that record.
-  std::set<std::string> command_keys;  ///< Of the commands that have led to the records with a checkpoint of the job.
-  bool are_keys_truncated = false;     ///< A record has `max_command_count` commands, and may lack earlier ones.
+  bool has_several_commands = false;     ///< In one start.
+  std::string run_id;                    ///< Of the states in `started_nodes`.
+  std::uint64_t saved_epoch = 0;         ///< Of the newest record with a checkpoint of the job.
+  bool has_finished = false;             ///< That record's checkpoint is at the end of its program.
+  std::string saved_command_id;          ///< Of the command that has saved that record.
+  std::set<std::string> command_keys;    ///< Of the commands that have led to the records with a checkpoint of the job.
+  bool are_keys_truncated = false;       ///< A record has `max_command_count` commands, and may lack earlier ones.
+  std::set<std::string> ambiguous_keys;  ///< See cluster::is_key_ambiguous().
 
   void merge(const JobProgress& other);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id,
                                    saved_epoch, saved_command_id, has_several_commands, has_finished, command_keys,
-                                   are_keys_truncated)
+                                   are_keys_truncated, ambiguous_keys)
 
 /// A new value of AgentConfig::command_id. With `options.job_id`, it includes a hash of the command.
 std::string generate_command_id(const RunOptions& options);

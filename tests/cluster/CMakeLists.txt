@@ -8,7 +8,7 @@ reprise_add_test(cluster_logic_test SOURCES culprits_test.cpp epoch_plan_test.cp
                  output_tracker_test.cpp state_file_test.cpp
                  failure_domains_test.cpp spare_admission_test.cpp standby_pool_test.cpp succession_test.cpp
                  LIBRARIES reprise_cluster LABEL sanitize GROUP cluster_logic_tests)
-reprise_add_test(output_branch_test SOURCES output_branch_test.cpp LIBRARIES reprise_commands
+reprise_add_test(output_branch_test SOURCES batch_job_test.cpp output_branch_test.cpp LIBRARIES reprise_commands
                  GROUP cluster_library_tests)
 reprise_add_test(epoch_search_test SOURCES epoch_member_test.cpp epoch_search_test.cpp peers_test.cpp
                  LIBRARIES reprise_cluster reprise_simulator GROUP cluster_library_tests)
