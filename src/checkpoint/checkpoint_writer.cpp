@@ -279,18 +279,27 @@ void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
   scrub_cursor_ += scrubbed_packs_per_checkpoint;
 }
 
+std::size_t CheckpointWriter::count_member_copies(const Pack& pack) const {
+  return std::ranges::count_if(pack.holders, std::bind_front(&CheckpointWriter::is_member, this));
+}
+
 bool CheckpointWriter::may_lack_copies(const Pack& pack) const {
-  const std::size_t member_copy_count =
-      std::ranges::count_if(pack.holders, [this](NodeId holder) { return member_indices_.contains(holder); });
+  const std::size_t member_copy_count = count_member_copies(pack);
   const bool needs_spare_copy = store_.are_spares_required() && member_copy_count < pack.holders.size();
   return member_copy_count < store_.get_required_copy_count() || needs_spare_copy || !are_inherited_packs_verified_;
 }
 
-void CheckpointWriter::repair_retained_packs(std::span<Pack* const> packs) {
+void CheckpointWriter::repair_retained_packs(std::span<Pack* const> packs, const std::set<PackId>& expiring_ids) {
   std::vector<Pack*> older_packs;
+  const std::set<PackId> postponed_ids = std::exchange(unrepaired_ids_, {});
   for (Pack* pack : packs) {
-    // The loss of an older checkpoint must not hold up this one.
-    if (may_lack_copies(*pack)) replicator_.repair_surviving_pack(*pack);
+    if (may_lack_copies(*pack) || postponed_ids.contains(pack->id)) {
+      // Spreading the previous checkpoint over returned machines would send the whole state through this node.
+      const bool is_postponed =
+          expiring_ids.contains(pack->id) && count_member_copies(*pack) >= store_.get_required_copy_count();
+      // The loss of an older checkpoint must not hold up this one.
+      is_postponed ? void(unrepaired_ids_.insert(pack->id)) : replicator_.repair_surviving_pack(*pack);
+    }
     // Most runs keep only the previous checkpoint, and only until the next one. Node 0 then contacts no holder.
     if (options_.kept_checkpoint_count == 1 && recently_verified_ids_.contains(pack->id)) continue;
     if (pack->id.epoch != options_.epoch || pack->position < committed_position_) older_packs.push_back(pack);

@@ -68,8 +68,9 @@ class CheckpointWriter {
   /// Rebuilds the copies that spares have held of the output files of `manifest` and of its retained checkpoints.
   void repair_output_packs_of_spares(const Manifest& manifest);
   void inherit_packs(const Manifest& manifest, Report& report);
+  [[nodiscard]] std::size_t count_member_copies(const Pack& pack) const;
   [[nodiscard]] bool may_lack_copies(const Pack& pack) const;
-  void repair_retained_packs(std::span<Pack* const> packs);
+  void repair_retained_packs(std::span<Pack* const> packs, const std::set<PackId>& expiring_ids);
   void write_own_manifest(Manifest& manifest);
   bool commit_manifest(Manifest manifest);
 
@@ -90,6 +91,7 @@ class CheckpointWriter {
   RetentionScrubber scrubber_{platform_.get_clock(), store_, replicator_};
   std::uint64_t committed_position_ = 0;    ///< Of the last commit of this epoch.
   std::set<PackId> recently_verified_ids_;  ///< The packs that the latest commit or repair has written or verified.
+  std::set<PackId> unrepaired_ids_;         ///< The retained packs whose repair the latest commit has postponed.
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;
   std::shared_ptr<const std::string> log_tail_;

@@ -94,8 +94,8 @@ std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   return indices;
 }
 
-std::vector<CheckpointId> Retention::add_retained_checkpoints(
-    const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs) {
+std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
+                                                              const PackRepair& repair_packs) {
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
   // A longer run may not match a final checkpoint, so that does not count. A named one does only if the user has asked
@@ -104,6 +104,7 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(
   std::uint32_t count = !is_final(id.kind) && is_counted(id) ? 1 : 0;
   std::vector<CheckpointId> ids;
   std::set<PackId> pack_ids;
+  std::set<PackId> expiring_ids;
   const std::set<std::size_t> fallbacks = find_fallbacks(id);
   std::size_t index = 0;
   for (Entry& entry : std::exchange(entries_, {})) {
@@ -115,9 +116,13 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(
     if (entry.id.name.empty() ? !is_needed : entry.id.name == id.name) continue;
     ids.push_back(entry.id);
     manifest.retained.push_back(entry.content);
-    pack_ids.insert(entry.content.packs.begin(), entry.content.packs.end());
+    const bool is_expiring = entry.id.kind == CheckpointKind::automatic && entry.id.name.empty() && !is_ahead &&
+                             !is_recent && !is_final(id.kind);
+    (is_expiring ? expiring_ids : pack_ids).insert(entry.content.packs.begin(), entry.content.packs.end());
     entries_.push_back(std::move(entry));
   }
+  std::erase_if(expiring_ids, [&](const PackId& pack_id) { return pack_ids.contains(pack_id); });
+  pack_ids.insert(expiring_ids.begin(), expiring_ids.end());
   if (std::ranges::count_if(ids, [](const CheckpointId& other) { return !other.name.empty(); }) >=
           max_named_checkpoint_count &&
       !id.name.empty()) {
@@ -129,7 +134,7 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(
   for (const Pack& pack : manifest.packs) pack_ids.erase(pack.id);
   std::vector<Pack*> packs(pack_ids.size());
   std::ranges::transform(pack_ids, packs.begin(), [this](const PackId& pack_id) { return &packs_.at(pack_id); });
-  if (repair_packs) repair_packs(packs);
+  if (repair_packs) repair_packs(packs, expiring_ids);
   for (const Pack* pack : packs) manifest.packs.push_back(*pack);
   return ids;
 }

@@ -19,10 +19,12 @@ class Retention {
 
   /// Starts from the checkpoint that the epoch has resumed.
   void set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest);
+  /// May update the holders of `packs`. The next checkpoint normally drops those of `expiring_ids`.
+  using PackRepair = std::function<void(std::span<Pack* const> packs, const std::set<PackId>& expiring_ids)>;
   /// Adds the checkpoints that the checkpoint `id` retains to its `manifest`, and returns their ids. `repair_packs`
-  /// may update the holders of the packs that only they reference.
-  std::vector<CheckpointId> add_retained_checkpoints(
-      const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs = {});
+  /// gets the packs that only they reference.
+  std::vector<CheckpointId> add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
+                                                     const PackRepair& repair_packs = {});
   /// Call with that manifest once it is committed.
   void add_checkpoint(const CommitRecord& record, const Manifest& manifest);
   [[nodiscard]] const std::vector<BranchFork>& get_forks() const { return forks_; }

@@ -41,5 +41,28 @@ TEST(KeptCheckpoints, EachOneResumesAfterARecoveryAlthoughItsFullManifestIsDelet
   }
 }
 
+/// Returns how many packs of the second checkpoint a distant spare gets that joins three adjacent members after it.
+std::ptrdiff_t count_packs_spread_to_new_spare(std::uint32_t kept_checkpoint_count) {
+  SimulatedRun run({.node_count = 12,
+                    .workload = {.output_bytes = 0},
+                    .kept_checkpoint_count = kept_checkpoint_count,
+                    .has_final_checkpoint = true});
+  run.host_list = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  run.start_epoch({0, 1, 2});
+  EXPECT_TRUE(run.run_to_step(2));
+  run.add_spare(6);
+  EXPECT_TRUE(run.run_to_step(3));
+  EXPECT_EQ(run.record->retained.at(0).task_count, 2);
+  return std::ranges::count_if(run.list_files(6), [](const auto& file) {
+    const auto origin = storage::parse_pack_file_name(file.first.filename());
+    return origin && origin->id.position == 2 * positions_per_step;
+  });
+}
+
+TEST(KeptCheckpoints, AreSpreadToANewSpareUnlessTheNextCheckpointDropsThem) {
+  EXPECT_GE(count_packs_spread_to_new_spare(2), 3);
+  EXPECT_EQ(count_packs_spread_to_new_spare(1), 0);
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -128,6 +128,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.agent_count = options_.agent_count;
   options.is_sharing_verified = options_.is_sharing_verified;
   options.kept_checkpoint_count = options_.kept_checkpoint_count;
+  options.has_final_checkpoint = options_.has_final_checkpoint;
   options.transfer_timeout = options.unreachable_timeout = options_.transfer_timeout;
   options.is_directory_shared = options_.is_directory_shared;
   options.staging_directory = "/staging";
@@ -260,6 +261,14 @@ bool SimulatedRun::finish_run() {
   simulation.get_scheduler().notify(waiters_);
   simulation.run_until([&] { return is_interrupted || finished_count_ == members_.size(); }, run_timeout);
   return finished_count_ == members_.size();
+}
+
+void SimulatedRun::add_spare(NodeId id) {
+  start_agent(id);
+  ASSERT_TRUE(simulation.run_until([&] { return nodes_[id].server != nullptr; }, run_timeout));
+  ++agent_count_;
+  peers_.push_back(list_peers({id}).front());
+  for (const StoragePeer& peer : peers_) nodes_[peer.id].server->set_membership(epoch_, peers_, {{voters_}});
 }
 
 void SimulatedRun::mark_as_leaving(NodeId id) {

@@ -27,6 +27,7 @@ struct RunOptions {
   Path fallback_staging_parent = "/missing";
   OutputLocation output_location = OutputLocation::coordinator;
   std::uint32_t kept_checkpoint_count = 1;
+  bool has_final_checkpoint = false;  ///< See StorageClientOptions.
   Duration transfer_timeout = no_timeout;
 };
 
@@ -46,6 +47,8 @@ class SimulatedRun {
   bool finish_run();
   /// Does what the agents do after a successful run.
   void release_outputs();
+  /// Admits the spare `id` to the current epoch.
+  void add_spare(NodeId id);
   /// Tells all servers of the epoch that the spare `id` is being drained.
   void mark_as_leaving(NodeId id);
   void lose_power(NodeId id);
