@@ -213,6 +213,8 @@ class Agent {
       leave_epoch(participation, peer, " has begun a new epoch");
     } else if (const auto* request = std::get_if<SuccessionRequest>(&message)) {
       if (request->epoch <= epoch) return node_.peers.send(peer, redirect);
+      if (node_.can_refute_failure(request->failure.value()))
+        return node_.peers.send(peer, SubtreePromise{request->epoch, request->attempt, true});
       leave_epoch(member, member.get_failure().value_or(request->failure.value()), false);
     } else {
       member.handle_message(peer, message);
@@ -338,8 +340,8 @@ class Agent {
   void leave_epoch(Participation& participation, NodeId peer, const std::string& cause) {
     participation.process_events();
     EpochMember& member = participation.member;
-    const Failure failure{member.get_state().epoch, Failure::Kind::node_lost, peer, node_.describe(peer) + cause};
-    leave_epoch(member, member.get_failure().value_or(failure), true);
+    member.handle_departed_peer(peer, node_.describe(peer) + cause);
+    leave_epoch(member, member.get_failure().value(), true);
   }
 
   /// If so, the other nodes may have left the epoch long ago.

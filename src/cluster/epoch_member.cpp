@@ -18,6 +18,8 @@ constexpr std::size_t diagnostics_batch_bytes = max_frame_bytes / 16;
 constexpr std::size_t max_pending_event_count = 256;
 /// A heartbeat with a longer round trip makes both ends test their links.
 constexpr Duration max_heartbeat_round_trip_time = std::chrono::milliseconds(40);
+/// A silence that has ended is evidence of a faulty link for so long.
+constexpr Duration max_gap_age = std::chrono::seconds(15);
 
 /// Whether `rank` saves the number of printed lines, as the spares do. It must survive the same losses as a checkpoint.
 bool is_line_count_holder(const std::vector<StoragePeer>& active_nodes, std::uint32_t rank) {
@@ -78,6 +80,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   }
   node.adopt_run(start_.state, rank == 0);
   node.exits = {};
+  node.root_time = {};
   node.peers.send(get_child_ids(), start_);
 
   node.advance_run_time(Duration::zero());
@@ -244,15 +247,42 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
   }
 }
 
+// Neighbours that have not returned may have failed together, as with a rack.
+bool EpochMember::has_faulty_link(NodeId peer) const {
+  if (node_.config.is_local || !rank_) return false;
+  const auto exclusion = state_.history.degraded_nodes.find(node_.config.id);
+  if (exclusion != state_.history.degraded_nodes.end() && exclusion->second.kind == Degradation::slow_link) return true;
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> late_hosts;
+  const auto add_neighbour = [&](NodeId id, const Silence& silence) {
+    const std::string& host = node_.config.get_node(id).host;
+    if (host == node_.config.get_node(peer).host || host == node_.config.get_node(node_.config.id).host) return;
+    hosts.insert(host);
+    if (silence.gap_end_time >= node_.get_time() - max_gap_age) late_hosts.insert(host);
+  };
+  if (parent_) add_neighbour(*parent_, parent_silence_);
+  for (const auto& [id, child] : children_) add_neighbour(id, child.silence);
+  return late_hosts.size() >= 2 && 2 * late_hosts.size() > hosts.size();
+}
+
+Failure EpochMember::verify_own_link(Failure failure) const {
+  if (!has_faulty_link(failure.suspect)) return failure;
+  return {failure.epoch, Failure::Kind::node_silent, node_.config.id,
+          fmt::format("{} has a faulty link; {}", node_.describe(node_.config.id), failure.message),
+          failure.detection_time};
+}
+
 // A child that hears nothing cannot tell its own fault from its parent's, but the answers of its siblings do.
 Failure EpochMember::verify_failure(NodeId reporter, const Failure& failure) const {
+  if (failure.has_suspect_left) return verify_own_link(failure);
   const auto child = children_.find(reporter);
   if (failure.kind != Failure::Kind::node_silent || failure.suspect != node_.config.id || child == children_.end())
     return failure;
   const Duration min_time = child->second.subtree.heartbeat_time + node_.config.get_heartbeat_interval() * 3 / 2;
   const auto has_heard = [&](const auto& entry) { return entry.second.subtree.heartbeat_time >= min_time; };
-  if (child->second.subtree.epoch == 0 || 2 * std::ranges::count_if(children_, has_heard) < std::ssize(children_))
-    return failure;
+  if (child->second.subtree.epoch == 0 || 2 * std::ranges::count_if(children_, has_heard) < std::ssize(children_) ||
+      has_faulty_link(reporter))
+    return {failure.epoch, failure.kind, failure.suspect, failure.message, failure.detection_time};  // No root_time.
   return {failure.epoch, failure.kind, reporter,
           fmt::format("{} has missed the heartbeats of {}, which other nodes have received", node_.describe(reporter),
                       node_.describe(failure.suspect)),
@@ -276,6 +306,7 @@ void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   health_request_.is_run_stalled = heartbeat.health_request.is_run_stalled;
   health_request_.is_checkpoint_late = heartbeat.health_request.is_checkpoint_late;
   parent_heartbeat_time_ = heartbeat.time;
+  node_.root_time = heartbeat.root_time;
   node_.advance_run_time(heartbeat.run_time);
   run_heartbeat_delay_ = heartbeat.heartbeat_delay;
   has_checkpoints_ |= heartbeat.has_checkpoints;
@@ -359,6 +390,18 @@ void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, 
   if (!failure_) failure_ = Failure{state_.epoch, kind, suspect, std::move(message), detection_time};
 }
 
+void EpochMember::handle_departed_peer(NodeId peer, const std::string& message) {
+  if (failure_) return;
+  failure_ = verify_own_link({.epoch = state_.epoch, .suspect = peer, .message = message, .has_suspect_left = true});
+}
+
+void EpochMember::handle_silent_neighbour(NodeId peer, const std::string& cause, Duration detection_time) {
+  if (failure_) return;
+  Failure failure{state_.epoch, Failure::Kind::node_silent, peer, node_.describe(peer) + cause, detection_time};
+  if (peer == start_.active_nodes[0].node && node_.root_time != Duration::zero()) failure.root_time = node_.root_time;
+  failure_ = verify_own_link(std::move(failure));
+}
+
 void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
   if (children_.at(child).is_spare) {
     const auto departure = state_.history.departures.find(child);
@@ -366,8 +409,8 @@ void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Dura
     node_.log(is_drained ? node_.describe(child) + " has left the run" : "the spare " + node_.describe(child) + cause);
     return remove_spare(child);
   }
-  fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child,
-       node_.describe(child) + cause, detection_time);
+  if (detection_time.count() == 0) return fail(Failure::Kind::node_lost, child, node_.describe(child) + cause);
+  handle_silent_neighbour(child, cause, detection_time);
 }
 
 void EpochMember::record_exit(NodeId peer) {
@@ -393,7 +436,8 @@ void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
   node_.peers.send(get_child_ids(),
                    Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested, printed_line_count_,
                              node_.state.task_position, run_heartbeat_delay_,
-                             node_.get_run_time().value_or(Duration::zero()), has_checkpoints_, health_request_});
+                             node_.get_run_time().value_or(Duration::zero()), has_checkpoints_, health_request_,
+ parent_ ? node_.root_time : node_.get_time()});
   health_request_.link_test_nodes.clear();
 }
 
@@ -403,7 +447,9 @@ void EpochMember::end_silence(Silence& silence) {
   // Heartbeats that an outage has delayed arrive together, and only the round trip of the last one is measured.
   if (silence.start_time && now - *silence.start_time >= 2 * node_.config.get_heartbeat_interval())
     node_.health.request_link_tests();
-  silence = {0, now};
+  // Ticks do not count the time for which this node has stalled. The first message may wait for a new connection.
+  const bool is_gap = silence.start_time && silence.tick_count > 2;
+  silence = {0, now, is_gap ? now : silence.gap_end_time};
 }
 
 // Silence is counted in this agent's own ticks, so a stall of the whole machine is not held against a peer.
@@ -423,7 +469,7 @@ void EpochMember::handle_tick() {
     return fmt::format(" has been silent for {:.2g} s", std::chrono::duration<double>(duration).count());
   };
   if (const auto duration = parent_ ? extend_silence(parent_silence_) : std::nullopt)
-    fail(Failure::Kind::node_silent, *parent_, node_.describe(*parent_) + describe_silence(*duration), *duration);
+    handle_silent_neighbour(*parent_, describe_silence(*duration), *duration);
   for (const NodeId child : get_child_ids()) {
     if (const auto duration = extend_silence(children_[child].silence))
       handle_lost_child(child, describe_silence(*duration), *duration);

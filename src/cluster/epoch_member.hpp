@@ -27,6 +27,7 @@ class EpochMember {
   struct Silence {
     std::uint32_t tick_count = 0;
     std::optional<Duration> start_time;  ///< That of the neighbour's last message.
+    std::optional<Duration> gap_end_time{};  ///< When the neighbour last ended a silence of over two intervals.
   };
   struct Child {
     bool is_spare = false;
@@ -61,6 +62,8 @@ class EpochMember {
   /// Forwards `state` to the children, and acts on its differences from the previous state.
   void apply_state(EpochState state);
   void fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time = {});
+  /// `peer` has left the epoch, as `message` says.
+  void handle_departed_peer(NodeId peer, const std::string& message);
 
   [[nodiscard]] const EpochStart& get_start() const { return start_; }
   [[nodiscard]] const EpochState& get_state() const { return state_; }
@@ -114,7 +117,12 @@ class EpochMember {
 
  private:
   void send_heartbeat(bool is_periodic, bool is_reply_requested);
-  /// Returns `failure`, or one whose suspect is `reporter`.
+  /// Whether this node is degraded, or most of its neighbours other than `peer` have recently been silent and returned.
+  [[nodiscard]] bool has_faulty_link(NodeId peer) const;
+  /// Returns `failure`, whose suspect may be healthy, or one whose suspect is this node if has_faulty_link().
+  [[nodiscard]] Failure verify_own_link(Failure failure) const;
+  void handle_silent_neighbour(NodeId peer, const std::string& cause, Duration detection_time);
+  /// Returns `failure`, or one whose suspect is `reporter` or this node.
   [[nodiscard]] Failure verify_failure(NodeId reporter, const Failure& failure) const;
   void handle_heartbeat(const Heartbeat& heartbeat);
   void handle_subtree(NodeId peer, Child& child, const SubtreeState& subtree);

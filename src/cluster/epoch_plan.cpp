@@ -169,6 +169,7 @@ void choose_cut_nodes(const AgentConfig& config, const ProbeResponses& promises,
     faulty_node = last_cut->first;
   } else if (failure.reporter && !promises.contains(*failure.reporter)) {
     faulty_node = *failure.reporter;
+    history.last_cut = {failure.suspect, faulty_node};
   } else if (failure.reporter) {
     history.last_cut = {*failure.reporter, failure.suspect};
   }

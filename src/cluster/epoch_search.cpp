@@ -262,7 +262,8 @@ void EpochSearch::handle_prepare(NodeId peer, const Prepare& prepare) {
 void EpochSearch::handle_succession_request(NodeId peer, const SuccessionRequest& request) {
   if (promised_request_ && is_same_succession(request, *promised_request_)) {
     if (request.attempt <= promised_request_->attempt) return;
-  } else if (!can_promise(request, config_.id, create_response())) {
+  } else if (!can_promise(request, config_.id, create_response()) ||
+             (request.failure && node_.can_refute_failure(*request.failure))) {
     return node_.peers.send(peer, SubtreePromise{request.epoch, request.attempt, true});
   }
   election_.reset();

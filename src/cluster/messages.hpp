@@ -110,7 +110,7 @@ struct RunHistory : RunIdentity {
   /// The nodes that would delay the run. They get a rank only if no other node is left. See NodeExcluder.
   std::map<NodeId, Exclusion> degraded_nodes;
   std::map<NodeId, std::uint32_t> exclusion_counts;  ///< How often each node has been among those.
-  /// The reporter and the suspect of the latest silent link, if that has excluded the suspect.
+  /// The ends of the latest silent link: the one that has kept its rank, and the one that was excluded.
   std::optional<std::pair<NodeId, NodeId>> last_cut;
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
   bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
@@ -281,6 +281,9 @@ struct Failure {
   Duration detection_time{0};
   std::optional<CheckpointMismatch> mismatch{};
   std::optional<NodeId> reporter{};  ///< The other end of a lost link.
+  /// If a child has found the coordinator silent: the last Heartbeat::root_time that it has received.
+  std::optional<Duration> root_time{};
+  bool has_suspect_left = false;  ///< It is running, and has left the epoch for a cause that the reporter does not know.
 };
 
 inline constexpr int stopped_exit_status = 143;
@@ -490,6 +493,7 @@ struct Heartbeat {
   Duration run_time{0};          ///< See Node::advance_run_time().
   bool has_checkpoints = false;  ///< They are automatic, or the program has begun one in this epoch.
   HealthRequest health_request{};
+  Duration root_time{0};  ///< The `time` of the coordinator's last heartbeat that has reached the sender, or 0.
 };
 enum class StandbyState : std::uint8_t {
   starting,

@@ -34,6 +34,11 @@ class Node {
   }
   [[nodiscard]] std::uint64_t generate_random_number() const;
   [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
+  /// Whether `failure` reports a silence of the coordinator during which this agent has received its heartbeats.
+  [[nodiscard]] bool can_refute_failure(const Failure& failure) const {
+    return failure.root_time && failure.epoch == state.last_epoch &&
+           root_time >= *failure.root_time + config.get_heartbeat_interval() * 3 / 2;
+  }
   /// The run whose epochs `state.promised_epoch` counts, if this agent would delete it to join another one. Else empty.
   [[nodiscard]] std::string get_overwritten_run_id() const {
     const bool has_open_promise = state.promised_epoch > std::max(state.last_epoch, config.journal_epoch);
@@ -103,6 +108,7 @@ class Node {
   /// Set once the site's etcd has had a newer membership than the disks that this agent could reach as a candidate.
   StoredMembership stored_membership;
   ObservedExits exits;
+  Duration root_time{0};  ///< The last Heartbeat::root_time of this agent's last epoch, or 0.
   Peers peers;
   StateFile state_file;
   MetadataStoreDriver metadata_store_driver;

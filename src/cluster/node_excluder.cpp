@@ -21,7 +21,7 @@ constexpr Duration min_handover_timeout = 3s;
 constexpr Duration first_back_off = 1min;
 constexpr std::uint32_t max_back_off_exponent = 6;
 
-/// If `culprit` has reported the last silent link, the machine at its other end was not at fault.
+/// If `culprit` is an end of the last silent link, the machine at its other end was not at fault.
 void readmit_cut_suspect(const AgentConfig& config, NodeId culprit, RunHistory& history) {
   if (!history.last_cut || history.last_cut->first != culprit) return;
   const std::string& host = config.get_node(history.last_cut->second).host;

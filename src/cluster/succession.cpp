@@ -61,9 +61,12 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   if (!is_node_lost && failure.kind != Kind::program_suspended && failure.kind != Kind::program_killed &&
       failure.kind != Kind::handover && failure.kind != Kind::evacuation && failure.kind != Kind::standby_outdated)
     return std::nullopt;
-  // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
+  // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal, also
+  // to that of a coordinator that suspects its own link, of which they may not have heard.
   const std::uint32_t rank = find_rank(active_nodes, config.id).value_or(UINT32_MAX);
-  const bool is_leader = is_node_lost && failure.suspect == active_nodes[0].node ? rank == 1 || rank == 2 : rank == 0;
+  const bool is_leader = is_node_lost && failure.suspect == active_nodes[0].node
+                             ? rank == 1 || rank == 2 || (rank == 0 && failure.kind == Kind::node_silent)
+                             : rank == 0;
   if (!is_leader || !find_rank(active_nodes, failure.suspect)) return std::nullopt;
   std::vector<Member> candidates = list_available_spares(state);
   order_by_domain_load(state.history.failure_domains, active_nodes, candidates,

@@ -50,14 +50,6 @@ std::string format_range_name(const ::testing::TestParamInfo<SeedRange>& test) {
   return test.param.schedule + std::to_string(test.param.first_seed);
 }
 
-// An open bug, which the README lists: healthy children that leave a flapping coordinator lose their ranks.
-TEST(ClusterSimulationOpenBug, AFlappingCoordinatorCostsHealthyNodesTheirRanks) {
-  const auto result = testing::run_command(
-      {simulator_path, "--jobs", "1", "--seed", "7038", "--count", "1", "--schedule", "any_degraded"});
-  EXPECT_NE(result.exit_status, 0) << result;
-  EXPECT_NE((result.standard_output + result.standard_error).find("has lost its rank"), std::string::npos) << result;
-}
-
 class ClusterSimulationScheduleTest : public ::testing::TestWithParam<SeedRange> {};
 
 TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
@@ -76,10 +68,11 @@ INSTANTIATE_TEST_SUITE_P(CostlySchedule, ClusterSimulationScheduleTest,
 INSTANTIATE_TEST_SUITE_P(MembershipSchedule, ClusterSimulationScheduleTest,
                          split_seeds({"attrition", "membership"}, 40, 5), format_range_name);
 INSTANTIATE_TEST_SUITE_P(DegradedSchedule, ClusterSimulationScheduleTest,
-                         split_seeds({"degraded", "any_degraded"}, 30, 5), format_range_name);
-// A flapping link first ends the epoch as a cut, for which the machine at its other end is blamed.
+                         split_seeds({"degraded", "any_degraded", "coordinator_link"}, 30, 5), format_range_name);
+// A flapping link first ends the epoch as a cut, for which the machine at its other end is blamed. With seed 7038,
+// two children of a flapping coordinator leave the epoch.
 INSTANTIATE_TEST_SUITE_P(FlappingLink, ClusterSimulationScheduleTest,
-                         ::testing::Values(SeedRange{"any_degraded", 936, 1}), format_range_name);
+                         ::testing::Values(SeedRange{"any_degraded", 936, 1}, SeedRange{"any_degraded", 7038, 1}), format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),

@@ -37,6 +37,11 @@ class DegradationInjector {
                                 &DegradationInjector::throttle_one_machine,
                                 &DegradationInjector::degrade_adjacent_disks};
     (this->*faults[random_.draw_integer(is_extended_ ? faults.size() : basic_fault_count)])();
+  }
+
+  void degrade_coordinator_link() { random_.draw_chance(0.5) ? flap_link(active_nodes_[0]) : block_heartbeats(); }
+
+  void heal_faults() {
     simulation_.get_network().restore_links();
     simulation_.get_network().unblock_links();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) get_disk(node).set_sync_delay(0s);
@@ -135,8 +140,21 @@ class DegradationInjector {
     for (int count = 0; count < 3; ++count) expect_checkpoint_after_snapshot();
   }
 
-  void flap_one_link() {
-    const NodeId node = draw_active_node();
+  /// Rank 1 or 2, which stand in for a lost coordinator, receives nothing until the next epoch.
+  void block_heartbeats() {
+    const NodeId node = active_nodes_[1 + random_.draw_integer(2)];
+    cluster_.log(fmt::format("FAULT: node {} receives nothing from the coordinator", node));
+    simulation_.get_network().block_link(get_host(active_nodes_[0]), get_host(node));
+    cluster_.wait_for_stage(Stage::recovery, observation_time);
+    simulation_.get_network().unblock_links();
+    expect_checkpoint_after_snapshot();
+    if (cluster_.get_status().active_nodes[0] != active_nodes_[0])
+      throw std::runtime_error(fmt::format("node {} has deposed the healthy coordinator", node));
+  }
+
+  void flap_one_link() { flap_link(draw_active_node()); }
+
+  void flap_link(NodeId node) {
     cluster_.log(fmt::format("FAULT: the link of node {} flaps", node));
     repeat_fault(node, 1400ms, random_.draw_duration(2s, 2600ms), [&](bool is_down) {
       if (!is_down) return simulation_.get_network().unblock_links();
@@ -203,10 +221,13 @@ class DegradationInjector {
   const std::vector<NodeId> active_nodes_ = cluster_.get_status().active_nodes;
 };
 
-bool degrade_running_cluster(Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended) {
+bool degrade_running_cluster(Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended,
+ void (DegradationInjector::*inject_fault)() = &DegradationInjector::inject_random_degradation) {
   if (!cluster.wait_for_stage(Stage::acknowledgement, 2min)) return false;
   simulation.run_for(random.draw_duration(1s, 5s));
-  DegradationInjector(simulation, random, cluster, is_extended).inject_random_degradation();
+  DegradationInjector injector(simulation, random, cluster, is_extended);
+  (injector.*inject_fault)();
+  injector.heal_faults();
   return true;
 }
 
@@ -218,6 +239,10 @@ bool inject_degradation(Simulation& simulation, Random& random, SimulatedCluster
 
 bool inject_any_degradation(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
   return degrade_running_cluster(simulation, random, cluster, true);
+}
+
+bool inject_coordinator_link_fault(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  return degrade_running_cluster(simulation, random, cluster, true, &DegradationInjector::degrade_coordinator_link);
 }
 
 }  // namespace reprise::simulation

@@ -27,7 +27,7 @@ constexpr Duration completion_timeout = 15min;
 constexpr Duration max_status_age = 1min;
 
 bool has_degradations(Schedule schedule) {
-  return schedule == Schedule::degraded || schedule == Schedule::any_degraded;
+  return schedule == Schedule::degraded || schedule == Schedule::any_degraded || schedule == Schedule::coordinator_link;
 }
 
 bool has_random_changes(Schedule schedule) { return schedule == Schedule::membership || schedule == Schedule::churn; }
@@ -167,6 +167,7 @@ class Scenario {
         {Schedule::rollback, &inject_rollback_after_partition},
         {Schedule::degraded, &inject_degradation},
         {Schedule::any_degraded, &inject_any_degradation},
+        {Schedule::coordinator_link, &inject_coordinator_link_fault},
         {Schedule::rack, &inject_correlated_losses},
         {Schedule::attrition, &inject_attrition},
         {Schedule::spare, &inject_pause_of_spares},

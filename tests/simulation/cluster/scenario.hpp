@@ -21,6 +21,7 @@ enum class Schedule {
   reclamation,   ///< See reclaim_machines().
   degraded,      ///< See inject_degradation().
   any_degraded,  ///< See inject_any_degradation().
+  coordinator_link,  ///< See inject_coordinator_link_fault().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().
