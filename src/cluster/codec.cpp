@@ -47,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch, reporter,
- root_time, has_suspect_left)
+                                   root_time, has_suspect_left)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id,
                                    rank_zero_id, is_mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end, shared_argument_hash,
@@ -78,7 +78,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, degradation_message, epoch, seque
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, health_request, epoch, time, is_periodic, is_reply_requested,
-                                   printed_line_count, task_position, heartbeat_delay, run_time, has_checkpoints, root_time)
+                                   printed_line_count, task_position, heartbeat_delay, run_time, has_checkpoints,
+                                   root_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,

@@ -433,11 +433,10 @@ void EpochMember::forward_failure(const Failure& failure) {
 }
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
-  node_.peers.send(get_child_ids(),
-                   Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested, printed_line_count_,
-                             node_.state.task_position, run_heartbeat_delay_,
-                             node_.get_run_time().value_or(Duration::zero()), has_checkpoints_, health_request_,
- parent_ ? node_.root_time : node_.get_time()});
+  node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
+                                              printed_line_count_, node_.state.task_position, run_heartbeat_delay_,
+                                              node_.get_run_time().value_or(Duration::zero()), has_checkpoints_,
+                                              health_request_, parent_ ? node_.root_time : node_.get_time()});
   health_request_.link_test_nodes.clear();
 }
 

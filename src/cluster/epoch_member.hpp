@@ -26,7 +26,7 @@ class EpochMember {
  public:
   struct Silence {
     std::uint32_t tick_count = 0;
-    std::optional<Duration> start_time;  ///< That of the neighbour's last message.
+    std::optional<Duration> start_time;      ///< That of the neighbour's last message.
     std::optional<Duration> gap_end_time{};  ///< When the neighbour last ended a silence of over two intervals.
   };
   struct Child {

@@ -13,6 +13,8 @@ constexpr std::size_t kept_test_count = 4;
 constexpr Duration max_test_age = std::chrono::seconds(15);
 /// A fault has ended if no test has been slow for this long.
 constexpr Duration max_slow_test_gap = std::chrono::seconds(4);
+/// The tests continue with a partner until one is slow, so the rare losses of a healthy network would add up.
+constexpr std::size_t max_tests_per_slow_test = 4;
 
 }  // namespace
 
@@ -31,8 +33,10 @@ void LinkHistory::add_result(const LinkTester::Result& result, Duration time) {
   if (is_slow) {
     partner.first_slow_time = partner.first_slow_time.value_or(time);
     partner.last_slow_time = time;
+    ++partner.slow_count;
     is_suspended_ = result.is_suspended;
   }
+  if (partner.first_slow_time) ++partner.test_count;
   partner.durations.push_front(result.duration);
   if (partner.durations.size() > kept_test_count) partner.durations.pop_back();
 }
@@ -46,6 +50,7 @@ void LinkHistory::set_partners(const std::vector<NodeId>& partners, Duration tim
     if (partner.last_slow_time >= time - max_test_age) continue;
     partner.first_slow_time.reset();
     partner.last_slow_time = Duration::min();
+    partner.slow_count = partner.test_count = 0;
   }
   time_ = time;
 }
@@ -85,7 +90,7 @@ void LinkHistory::fill_report(NodeId node, Duration min_duration, HealthReport& 
     const std::ptrdiff_t count = partner.count_tests(fast_test_duration, kept_test_count);
     is_suspect &= count != 0 || partner.first_slow_time;
     fast_partner_count += count == 0 && partner.durations.size() >= 2 ? 1 : 0;
-    is_confirmed &= partner.first_slow_time && partner.last_slow_time != partner.first_slow_time;
+    is_confirmed &= partner.slow_count >= 2 && partner.test_count <= max_tests_per_slow_test * partner.slow_count;
     if (!partner.first_slow_time) continue;
     first_slow_time = std::min(first_slow_time, *partner.first_slow_time);
     all_slow_time = std::max(all_slow_time, *partner.first_slow_time);

@@ -23,8 +23,8 @@ class LinkHistory {
   [[nodiscard]] bool has_slow_tests() const;
   /// Whether the last tests with most partners were fast.
   [[nodiscard]] bool has_recovered() const;
-  /// Adds the result for `node`. A symptom is confirmed once two tests with each partner have been slow, and slow tests
-  /// have continued for `min_duration` since the first with the last partner.
+  /// Adds the result for `node`. A symptom is confirmed once two tests with each partner, and a quarter of them, have
+  /// been slow, and slow tests have continued for `min_duration` since the first with the last partner.
   void fill_report(NodeId node, Duration min_duration, HealthReport& report) const;
 
  private:
@@ -33,6 +33,9 @@ class LinkHistory {
     Duration test_time = Duration::min();
     std::optional<Duration> first_slow_time;  ///< Both are reset once `last_slow_time` is too old.
     Duration last_slow_time = Duration::min();
+    // From `first_slow_time` on.
+    std::size_t test_count = 0;
+    std::size_t slow_count = 0;
 
     [[nodiscard]] std::ptrdiff_t count_tests(Duration min_duration, std::size_t newest_count) const;
   };

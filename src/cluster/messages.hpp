@@ -283,7 +283,8 @@ struct Failure {
   std::optional<NodeId> reporter{};  ///< The other end of a lost link.
   /// If a child has found the coordinator silent: the last Heartbeat::root_time that it has received.
   std::optional<Duration> root_time{};
-  bool has_suspect_left = false;  ///< It is running, and has left the epoch for a cause that the reporter does not know.
+  bool has_suspect_left =
+      false;  ///< It is running, and has left the epoch for a cause that the reporter does not know.
 };
 
 inline constexpr int stopped_exit_status = 143;

@@ -127,6 +127,13 @@ TEST(LinkHistory, BlamesALinkWhoseOutagesHaveThePeriodOfThePartners) {
   EXPECT_TRUE(test_links(get_duration).symptoms.at(0).is_confirmed());
 }
 
+TEST(LinkHistory, DoesNotAddUpTheRareLossesOfAHealthyNetwork) {
+  const auto get_duration = [](NodeId partner, Duration time) {
+    return partner != 3 || time == 2s || time == 19s ? 203ms : 5ms;
+  };
+  EXPECT_FALSE(test_links(get_duration).symptoms.at(0).is_confirmed());
+}
+
 TEST(LinkHistory, DoesNotAddTheFaultOfAPartnerToAShortOutage) {
   const auto get_duration = [](NodeId partner, Duration time) { return partner == 3 || time > 16s ? 900ms : 5ms; };
   for (const Symptom& symptom : test_links(get_duration).symptoms) EXPECT_FALSE(symptom.is_confirmed());

@@ -72,7 +72,8 @@ INSTANTIATE_TEST_SUITE_P(DegradedSchedule, ClusterSimulationScheduleTest,
 // A flapping link first ends the epoch as a cut, for which the machine at its other end is blamed. With seed 7038,
 // two children of a flapping coordinator leave the epoch.
 INSTANTIATE_TEST_SUITE_P(FlappingLink, ClusterSimulationScheduleTest,
-                         ::testing::Values(SeedRange{"any_degraded", 936, 1}, SeedRange{"any_degraded", 7038, 1}), format_range_name);
+                         ::testing::Values(SeedRange{"any_degraded", 936, 1}, SeedRange{"any_degraded", 7038, 1}),
+                         format_range_name);
 INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_seeds({"churn"}, 10, 5),
                          format_range_name);
 INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),

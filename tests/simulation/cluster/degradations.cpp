@@ -221,8 +221,9 @@ class DegradationInjector {
   const std::vector<NodeId> active_nodes_ = cluster_.get_status().active_nodes;
 };
 
-bool degrade_running_cluster(Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended,
- void (DegradationInjector::*inject_fault)() = &DegradationInjector::inject_random_degradation) {
+bool degrade_running_cluster(
+    Simulation& simulation, Random& random, SimulatedCluster& cluster, bool is_extended,
+    void (DegradationInjector::*inject_fault)() = &DegradationInjector::inject_random_degradation) {
   if (!cluster.wait_for_stage(Stage::acknowledgement, 2min)) return false;
   simulation.run_for(random.draw_duration(1s, 5s));
   DegradationInjector injector(simulation, random, cluster, is_extended);

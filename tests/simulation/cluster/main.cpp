@@ -126,7 +126,7 @@ int main(int argument_count, char** arguments) {
                                                   {"reclamation", Schedule::reclamation},
                                                   {"degraded", Schedule::degraded},
                                                   {"any_degraded", Schedule::any_degraded},
-{"coordinator_link", Schedule::coordinator_link}};
+                                                  {"coordinator_link", Schedule::coordinator_link}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--migrations", options.has_migrations,

@@ -18,9 +18,9 @@ enum class Schedule {
   attrition,   ///< See inject_attrition().
   membership,  ///< See change_membership().
   churn,       ///< The same, with overlapping changes.
-  reclamation,   ///< See reclaim_machines().
-  degraded,      ///< See inject_degradation().
-  any_degraded,  ///< See inject_any_degradation().
+  reclamation,       ///< See reclaim_machines().
+  degraded,          ///< See inject_degradation().
+  any_degraded,      ///< See inject_any_degradation().
   coordinator_link,  ///< See inject_coordinator_link_fault().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
