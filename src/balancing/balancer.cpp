@@ -122,16 +122,8 @@ std::set<std::uint32_t> remove_minor_tile_counts(LoadWindow& window) {
   ranking.resize(std::min(ranking.size(), max_tile_count_kinds));
   std::set<std::uint32_t> kept_counts;
   for (const auto& entry : ranking) kept_counts.insert(entry.first);
-  if (kept_counts.size() == seconds.size()) return kept_counts;
-
-  const auto is_removed = [&](TileId tile) { return !kept_counts.contains(get_tile_count(tile)); };
-  for (NodeLoad& node : window.nodes) {
-    for (const TileLoad& load : node.tiles) node.overhead_seconds += is_removed(load.tile) ? load.seconds : 0;
-    std::erase_if(node.tiles, [&](const TileLoad& load) { return is_removed(load.tile); });
-    std::erase_if(node.traffic, [&](const TileTraffic& traffic) {
-      return is_removed(traffic.tile) || is_removed(traffic.other_tile);
-    });
-  }
+  if (kept_counts.size() != seconds.size())
+    remove_tile_counts(window, [&](std::uint32_t tile_count) { return !kept_counts.contains(tile_count); });
   return kept_counts;
 }
 

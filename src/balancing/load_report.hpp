@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 namespace reprise {
@@ -57,5 +58,8 @@ struct LoadWindow {
   std::vector<NodeLoad> nodes{};  ///< By node index.
   std::uint64_t critical_reduction_count = 0;
 };
+
+/// Removes the tiles whose tile count satisfies `is_removed`. Their tasks become overhead of their nodes.
+void remove_tile_counts(LoadWindow& window, const std::function<bool(std::uint32_t)>& is_removed);
 
 }  // namespace reprise

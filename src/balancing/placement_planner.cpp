@@ -1,6 +1,7 @@
 #include "balancing/placement_planner.hpp"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "data/registry.hpp"
@@ -10,6 +11,24 @@ namespace {
 
 /// A program may have a new point count in each launch, and each needs a migration.
 constexpr std::size_t max_placed_tile_count_kinds = 16;
+/// A tile map lists the homes of a larger tile count only if that has fields, or tasks on this share of its tiles.
+constexpr std::uint32_t max_sparse_tile_count = 1 << 16;
+constexpr double min_used_tile_share = 1.0 / 16;
+
+/// A placement hint may name millions of tiles for one task.
+void remove_sparse_tile_counts(LoadWindow& window, const std::set<std::uint32_t>& field_tile_counts) {
+  std::map<std::uint32_t, double> load_counts;
+  for (const NodeLoad& node : window.nodes) {
+    for (const TileLoad& load : node.tiles) {
+      if (get_tile_count(load.tile) > max_sparse_tile_count) ++load_counts[get_tile_count(load.tile)];
+    }
+  }
+  std::erase_if(load_counts, [&](const auto& entry) {
+    return field_tile_counts.contains(entry.first) || entry.second >= min_used_tile_share * entry.first;
+  });
+  if (!load_counts.empty())
+    remove_tile_counts(window, [&](std::uint32_t tile_count) { return load_counts.contains(tile_count); });
+}
 
 /// Replaces each home of the tiles of `tile_counts` and of all assignments, other than that of a one-tile partition.
 template <class GetHome>
@@ -29,6 +48,7 @@ TileMap replace_homes(TileMap tile_map, std::set<std::uint32_t> tile_counts, con
 std::optional<TileMap> PlacementPlanner::add_window(LoadWindow window, const TileMap& tile_map,
                                                     const NodeSelector::Fields& fields) {
   if (std::exchange(should_skip_window_, false)) return std::nullopt;
+  remove_sparse_tile_counts(window, fields.tile_counts);
   steal_policy_.add_window(window, selector_.get_selected_nodes(), !has_planned_ && !balancer_->has_model());
   prefers_trials_ |= window.nodes[0].worker_count == 1 && static_cast<double>(window.critical_reduction_count) >
                                                               NodeSelector::min_reduction_rate * window.elapsed_seconds;

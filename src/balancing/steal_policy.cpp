@@ -33,6 +33,8 @@ constexpr double migration_fixed_seconds = 0.1;
 constexpr double due_cost_share = 0.3;
 /// A new partition costs this many times a replacement, and discards what the Balancer has measured.
 constexpr double partition_cost_factor = 4;
+/// If the fields need this many times the selected nodes, more are selected whatever the predicted time.
+constexpr double max_memory_overload = 1.5;
 
 }  // namespace
 
@@ -139,8 +141,11 @@ std::optional<StealPolicy::Nodes> StealPolicy::choose_other_count(const Nodes& s
     const auto reserve_count = static_cast<std::size_t>(reserve_share * static_cast<double>(count));
     return predict_time(count, nodes_[nodes[std::min(count + reserve_count, nodes.size()) - 1]].get_expected_share());
   };
-  const double min_count = std::max(NodeSelector::min_kept_node_share * static_cast<double>(nodes.size()),
-                                    field_bytes / NodeSelector::max_field_bytes_per_worker / worker_count_);
+  const auto node_count = static_cast<double>(nodes.size());
+  const double memory_count = field_bytes / NodeSelector::max_field_bytes_per_worker / worker_count_;
+  const double min_count = std::max(NodeSelector::min_kept_node_share * node_count, memory_count);
+  const bool is_overloaded =
+      std::min(memory_count, node_count) > max_memory_overload * static_cast<double>(selected.size());
   std::size_t best_count = nodes.size();
   for (std::size_t count = nodes.size(); static_cast<double>(count) >= min_count; --count) {
     if (predict_time_of_best(count) < predict_time_of_best(best_count)) best_count = count;
@@ -154,7 +159,7 @@ std::optional<StealPolicy::Nodes> StealPolicy::choose_other_count(const Nodes& s
   }
   if (best_count == selected.size() || gain < min_count_gain) gain = 0;
   const double bytes = partition_cost_factor * field_bytes / static_cast<double>(best_count);
-  if (!add_loss(count_loss_seconds_, gain, bytes) && !(is_first_map && gain > 0)) return std::nullopt;
+  if (!add_loss(count_loss_seconds_, gain, bytes) && !(is_first_map && gain > 0) && !is_overloaded) return std::nullopt;
   nodes.resize(best_count);
   std::ranges::sort(nodes);
   return nodes;

@@ -20,6 +20,7 @@ class StealCluster {
   bool has_high_latency = true;
   bool is_steal_visible_without_tiles = true;
   std::uint32_t output_tile_count = 0;  ///< Unless 0, the next window also has tasks of such a partition.
+  std::uint32_t hint_tile_count = 0;    ///< Unless 0, each window has the tasks of one tile of so many.
   NodeSelector::Fields fields{1.8e9, {1, 7, tile_count}};
   std::optional<PlacementPlanner> planner{node_count};
   TileMap tile_map{node_count};
@@ -79,6 +80,10 @@ class StealCluster {
           {get_tile_id(tile, output_tile_count), 0, 1, 1, 1e-6F});
     }
     output_tile_count = 0;
+    if (hint_tile_count != 0) {
+      window.nodes[tile_map.get_home(0, hint_tile_count)].tiles.push_back(
+          {get_tile_id(0, hint_tile_count), 0, 1, step_count, step_count * 1e-5F});
+    }
     for (NodeLoad& node : window.nodes) {
       const bool is_visible = is_steal_visible_without_tiles || !node.tiles.empty();
       const auto share = static_cast<float>((is_visible ? steal_shares[node.node] : 0) + noise_(generator_));
@@ -190,6 +195,24 @@ TEST(PlacementPlanner, PlacesALaterPartitionBesideTheCorrespondingTiles) {
     ASSERT_EQ(cluster.tile_map.get_home(tile, 2 * StealCluster::tile_count),
               cluster.tile_map.get_home(tile / 2, StealCluster::tile_count));
   }
+}
+
+TEST(PlacementPlanner, ListsNoHomesForAHintWithManyUnusedTiles) {
+  StealCluster cluster = create_cluster_with_steal_time();
+  cluster.hint_tile_count = 100'000;
+  cluster.run_for(10);
+  EXPECT_EQ(cluster.get_max_steal_share(), 0);
+  EXPECT_FALSE(cluster.tile_map.get_assignments().contains(cluster.hint_tile_count));
+}
+
+TEST(PlacementPlanner, UsesTheEmptyMachinesOnceTheFieldsNeedThem) {
+  StealCluster cluster;
+  for (std::uint32_t node = 0; node < StealCluster::node_count; node += 2) cluster.steal_shares[node] = 0.7;
+  cluster.run_for(5);
+  ASSERT_LE(cluster.list_homes().size(), StealCluster::node_count / 2);
+  cluster.fields.bytes = 3e10;
+  cluster.run_for(5);
+  EXPECT_EQ(cluster.list_homes().size(), StealCluster::node_count);
 }
 
 TEST(PlacementPlanner, UsesAllMachinesWithEqualStealTimeALowLatencyOrLargeFields) {
