@@ -12,5 +12,22 @@ The program names a mean's fill value only when it appends it, after the sums ha
 The extremes take 8 more bytes for each cell, in memory, in each `add_to_mean` and in checkpoints. The effect on a step's time is unmeasured. Another field changes the digest, so a run that 0.7.0 has started keeps
 the old layout, and its old behaviour. The checksum leaves the extremes out.
 
-A non-zero fill value strictly between two samples of a cell is not found (`Bugs.leads-mean-averages-fill-value-within-range`). To answer for any value that is named later, a cell would
-have to keep all its samples. A stop for a fill value within the extremes was built, and reverted: it also ended that case's control, whose mean is right, and no resume can change the attribute.
+## A fill value between the samples
+
+A model acting as a tester found that the samples -2000, -999 and 2000 gave the mean -333 under the fill value -999 (`Bugs.leads-mean-averages-fill-value-within-range`).
+To answer for any value that is named later, a cell would have to keep all its samples, so some programs must stop. The options differ in how many.
+
+| Option | Assessment |
+| --- | --- |
+| Stop for every fill value within the extremes | Built, and reverted: it ends a flux of -2000 to 2000 with the usual -999, whose mean is right |
+| Watch for the fill value of the previous record | The first record stays undecided |
+| One bit for "some suspect value has occurred" | Real data hit one of them in a large run, which then stops |
+| More bytes, or fewer bits for the extremes | Stored checkpoints and stores would change their meaning |
+| A bit for each of 13 conventional fill values, and a stop for any other within the extremes | **Chosen** |
+
+The bits are the payload of a signaling NaN in place of the minimum, so a cell without such a sample keeps its format. The payload also has the exponent of the minimum, so that
+data which happen to be -999 do not stop a run whose fill value is -1e30. A cell that has both does stop it.
+
+**Cost.** `add_to_mean` on 65,536 cells takes 2.4 ns for each instead of 1.9, and 2.6 where a third are -999. A first version with 13 comparisons and a second pass took 1.8 and 3 times as long as before; the look-up is now a perfect hash.
+
+**Test.** The case, and `test_a_fill_value_between_the_samples_of_a_cell_is_found_or_refused`.

@@ -146,6 +146,23 @@ double read_common_duration(const TaskContext& context) {
   return duration;
 }
 
+/// Whether a sample of the cell with `mean` had one of `markers`. Throws Error if its `extremes` cannot tell.
+bool is_missing(double mean, const SampleExtremes* extremes, std::span<const double> markers, const std::string& name) {
+  const double* unknown_marker = nullptr;
+  for (const double& marker : markers) {
+    // Without extremes, only a cell that was always missing shows. Its mean has rounding errors.
+    if (extremes == nullptr && std::fabs(mean - marker) <= 1e-7 * std::fabs(marker)) return true;
+    const auto match = extremes != nullptr ? extremes->find_sample(marker) : SampleExtremes::Match::absent;
+    if (match == SampleExtremes::Match::present) return true;
+    if (match == SampleExtremes::Match::unknown) unknown_marker = &marker;
+  }
+  if (unknown_marker == nullptr || !std::isfinite(mean)) return false;
+  throw Error(fmt::format(
+      "the fill value {} of the mean \"{}\" is within the range of a cell's samples, so it may be one of them. Use "
+      "NaN, -999, -9999 or a value outside the range of the data",
+      *unknown_marker, name));
+}
+
 /// Returns the elements of the array `array_index`, which are a mean or have double precision, as `array` stores them.
 std::string convert_elements(const TaskContext& context, std::size_t array_index, const storage::AppendedArray& array) {
   const FloatExceptionMask mask;
@@ -158,12 +175,9 @@ std::string convert_elements(const TaskContext& context, std::size_t array_index
   std::string bytes(sums.size() * array.get_scalar_size(), '\0');
   for (std::size_t index = 0; index < sums.size(); ++index) {
     double value = !array.is_mean ? sums[index] : duration != 0 ? sums[index] / duration : std::nan("");
-    // Without extremes, only a cell that was always missing shows. Its mean has rounding errors.
-    const auto is_missing = [&](double marker) {
-      return !extremes.empty() ? extremes[index].has_sample(marker)
-                               : std::fabs(value - marker) <= 1e-7 * std::fabs(marker);
-    };
-    if (std::ranges::any_of(description.markers, is_missing)) value = description.markers.front();
+    if (!description.markers.empty() &&
+        is_missing(value, extremes.empty() ? nullptr : &extremes[index], description.markers, array.name))
+      value = description.markers.front();
     array.is_narrowed ? detail::store_value(&bytes[index * sizeof(float)], static_cast<float>(value))
                       : detail::store_value(&bytes[index * sizeof(double)], value);
   }

@@ -14,9 +14,55 @@ namespace reprise {
 namespace {
 
 /// Unsigned keys have the order of their values. That of a number is never zero.
-std::uint32_t compute_order_key(double value) {
+constexpr std::uint32_t compute_order_key(double value) {
   const auto bits = std::bit_cast<std::uint32_t>(static_cast<float>(value));
   return bits ^ (static_cast<std::uint32_t>(static_cast<std::int32_t>(bits) >> 31) | 0x8000'0000U);
+}
+
+/// Their order is part of the format of SampleExtremes.
+constexpr std::array conventional_fill_values{-99.0F, -999.0F, -9999.0F, -99999.0F, 999.0F,  9999.0F, 99999.0F,
+                                              -99.9F, -999.9F, -9999.9F, -32767.0F, -32768.0F, 32767.0F};
+// The bit fields of a SampleExtremes::inverted_minimum that has fill values. A conversion to single precision never
+// gives a signaling NaN, and the tag exceeds the inverted key of each number.
+constexpr std::uint32_t fill_tag = 0xff80'0000;
+constexpr std::uint32_t fill_tag_mask = 0xffc0'0000;
+constexpr int fill_bit_count = conventional_fill_values.size();
+constexpr std::uint32_t fill_bit_mask = (1U << fill_bit_count) - 1;
+constexpr int mantissa_bit_count = 23;
+
+struct FillSlot {
+  std::uint32_t key = 0;
+  std::uint32_t fill_bit = 0;
+};
+
+constexpr std::size_t select_fill_slot(std::uint32_t key) { return key * 0x9e37'79b1U >> 24; }
+
+/// A perfect hash table, since each sample is looked up.
+constexpr auto fill_slots = [] {
+  std::array<FillSlot, 256> slots{};
+  for (int index = 0; index < fill_bit_count; ++index) {
+    const std::uint32_t key = compute_order_key(conventional_fill_values[index]);
+    slots[select_fill_slot(key)] = {key, 1U << index};
+  }
+  return slots;
+}();
+static_assert(std::ranges::count(fill_slots, 0U, &FillSlot::key) + fill_bit_count == fill_slots.size());
+
+/// Returns 0 unless `key` is that of a conventional fill value.
+std::uint32_t find_fill_bit(std::uint32_t key) {
+  const FillSlot& slot = fill_slots[select_fill_slot(key)];
+  return slot.key == key ? slot.fill_bit : 0;
+}
+
+/// The tag alone is the key of minus infinity.
+bool has_fill_bits(std::uint32_t inverted_minimum) {
+  return inverted_minimum - (fill_tag + 1) < ~fill_tag_mask;
+}
+
+/// Returns the sign and the exponent of the inverted key of the minimum.
+std::uint32_t get_minimum_exponent(std::uint32_t inverted_minimum) {
+  return has_fill_bits(inverted_minimum) ? (inverted_minimum & ~fill_tag_mask) >> fill_bit_count
+                                         : inverted_minimum >> mantissa_bit_count;
 }
 
 /// The views are the sums, the values and perhaps the extremes: tiles, or interiors of one shape.
@@ -98,14 +144,27 @@ void append_companions(const NamedField& mean, const MeanState& state, std::vect
 
 void SampleExtremes::add_sample(double value) {
   const std::uint32_t key = compute_order_key(value);
-  inverted_minimum = std::max(inverted_minimum, ~key);
   maximum = std::max(maximum & ~1U, key & ~1U) | (maximum & 1U) | static_cast<std::uint32_t>(value == 0);
+  const std::uint32_t fill_bits =
+      find_fill_bit(key) | (has_fill_bits(inverted_minimum) ? inverted_minimum & fill_bit_mask : 0);
+  if (fill_bits == 0) [[likely]] {
+    inverted_minimum = std::max(inverted_minimum, ~key);
+  } else {
+    const std::uint32_t exponent = std::max(get_minimum_exponent(inverted_minimum), ~key >> mantissa_bit_count);
+    inverted_minimum = fill_tag | exponent << fill_bit_count | fill_bits;
+  }
 }
 
-bool SampleExtremes::has_sample(double marker) const {
-  if (marker == 0) return (maximum & 1U) != 0;
+SampleExtremes::Match SampleExtremes::find_sample(double marker) const {
+  if (marker == 0) return (maximum & 1U) != 0 ? Match::present : Match::absent;
   const std::uint32_t key = compute_order_key(marker);
-  return inverted_minimum == ~key || (maximum & ~1U) == (key & ~1U);
+  const std::uint32_t fill_bit = find_fill_bit(key);
+  const bool is_tagged = has_fill_bits(inverted_minimum);
+  if (inverted_minimum == ~key || (maximum & ~1U) == (key & ~1U) || (is_tagged && (inverted_minimum & fill_bit) != 0))
+    return Match::present;
+  const bool is_below =
+      is_tagged ? ~key >> mantissa_bit_count > get_minimum_exponent(inverted_minimum) : ~key > inverted_minimum;
+  return fill_bit != 0 || is_below || key > maximum ? Match::absent : Match::unknown;
 }
 
 const MeanState* find_mean(const Registry& registry, Handle field) {

@@ -136,6 +136,30 @@ class HistoryTest(unittest.TestCase):
                     self.runtime.append_fields(path, fields, time, is_single_precision=is_single)
                 np.testing.assert_array_equal(xarray.open_zarr(path)["mean"], [[np.nan, np.nan, 2], [1, 2, 3]])
 
+    def test_a_fill_value_between_the_samples_of_a_cell_is_found_or_refused(self) -> None:
+        def append_mean(marker: float, samples: list[list[float]]) -> np.ndarray:
+            self.start_runtime()
+            shutil.rmtree(self.path, ignore_errors=True)
+            tiles = self.runtime.create_partition(len(samples[0]), 1)
+            level, mean = self.runtime.create_field("level", tiles), self.runtime.create_mean("mean", tiles)
+            for sample in samples:
+                level[:] = sample
+                self.runtime.add_to_mean(mean, level, tiles, 1)
+            fields = {"mean": reprise.StoredField(mean, attributes={"_FillValue": marker})}
+            self.runtime.append_fields(self.path, fields, 1)
+            self.runtime.finish()
+            return np.asarray(xarray.open_zarr(self.path)["mean"][0])
+
+        for marker in (-99, -999, -9999, -99999, 999, 9999, 99999, -99.9, -999.9, -9999.9, -32767, -32768, 32767):
+            with self.subTest(marker):
+                other_marker = 999 if marker != 999 else -999
+                samples = [[-1e6, marker, -1e6, -1e6], [marker, -1e6, other_marker, 3], [1e6] * 4]
+                np.testing.assert_array_equal(append_mean(marker, samples), [np.nan, np.nan, other_marker / 3, 1])
+        np.testing.assert_array_equal(append_mean(-1e30, [[-999, -1e30], [-2001, 1]]), [-1500, np.nan])
+        for marker, samples in ((7.5, [[0], [7.5], [9]]), (-1e30, [[-999], [-1e30]])):
+            with self.subTest(marker), self.assertRaisesRegex(reprise.Error, "within the range of a cell's samples"):
+                append_mean(marker, samples)
+
     def test_a_store_carries_the_duration_and_the_missing_cells_of_a_mean(self) -> None:
         state_path = self.path.with_name("state.zarr")
         for is_hot_start, values in (False, np.where(CELLS == 7, -9999, CELLS)), (True, 5 * CELLS):
