@@ -28,8 +28,8 @@ std::string normalize_units(const Coordinate& coordinate) {
   return coordinate.units.starts_with("degree") ? "degree" : coordinate.units;
 }
 
-/// Returns the index of the first value that differs, or the size.
-std::size_t find_different_value(const Coordinate& left, const Coordinate& right) {
+/// Returns the first pair of values that differ by more than the rounding to single precision.
+std::optional<std::pair<double, double>> find_different_values(const Coordinate& left, const Coordinate& right) {
   double max_magnitude = 0;
   double min_distance = std::numeric_limits<double>::infinity();
   for (std::size_t index = 0; index < left.values.size(); ++index) {
@@ -37,33 +37,41 @@ std::size_t find_different_value(const Coordinate& left, const Coordinate& right
     if (index != 0 && left.values[index] != left.values[index - 1])
       min_distance = std::fmin(min_distance, std::fabs(left.values[index] - left.values[index - 1]));
   }
-  // Large integers, such as the numbers of stations, differ by less than that rounding.
-  const double tolerance = std::min(2 * std::numeric_limits<float>::epsilon() * max_magnitude, min_distance / 4);
+  const bool is_periodic = is_longitude(left);
   const auto is_same = [&](double first, double second) {
-    const double difference = is_longitude(left) ? std::remainder(first - second, 360) : first - second;
-    return first == second || std::fabs(difference) <= tolerance || (std::isnan(first) && std::isnan(second));
+    if (first == second) return true;
+    // Large integers, such as the numbers of stations, differ by less than that rounding.
+    const double magnitude = std::fmax(max_magnitude, std::fmax(std::fabs(first), std::fabs(second)));
+    const double tolerance = std::min(2 * std::numeric_limits<float>::epsilon() * magnitude, min_distance / 4);
+    const double difference = is_periodic ? std::remainder(first - second, 360) : first - second;
+    return std::fabs(difference) <= tolerance || (std::isnan(first) && std::isnan(second));
   };
-  return std::ranges::mismatch(left.values, right.values, is_same).in1 - left.values.begin();
+  for (const auto member : {&Coordinate::values, &Coordinate::all_values}) {
+    const auto [first, second] = std::ranges::mismatch(left.*member, right.*member, is_same);
+    if (first != (left.*member).end() && second != (right.*member).end()) return std::pair(*first, *second);
+  }
+  return std::nullopt;
 }
 
 /// The chunks of a store are not decoded, so their hash depends on the encoding.
 Coordinate read_labels(const Path& path, const zarr::Array& array) {
   if (array.format == zarr::Format::netcdf) {
     const std::string labels = array.get_text_attribute(netcdf::labels_attribute);
-    return {array.name, "", {}, "netcdf", XXH3_64bits(labels.data(), labels.size())};
+    return {array.name, "", {}, "NetCDF", XXH3_64bits(labels.data(), labels.size())};
   }
-  const bool is_deterministic = array.compressor != "gzip";  // Its header has the time.
   Coordinate coordinate{
-      array.name, "", {}, is_deterministic ? fmt::format("{} {}", array.compressor, array.chunk_shape) : ""};
-  for (std::size_t chunk = 0; chunk < array.get_chunk_count() && is_deterministic; ++chunk) {
+      array.name, "", {}, fmt::format(R"(Zarr with the compressor "{}" and the chunks {})", array.compressor, array.chunk_shape)};
+  const std::size_t time_end = array.compressor == "gzip" && !array.sharding ? 8 : 0;  // Its header has the time.
+  for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
     const Descriptor file = zarr::open_chunk_file(path, array.get_chunk_name(chunk));
-    const std::string bytes = file.get() >= 0 ? files::read_bytes(file) : "";
+    std::string bytes = file.get() >= 0 ? files::read_bytes(file) : "";
+    bytes.erase(0, time_end);
     coordinate.label_hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), coordinate.label_hash);
   }
   return coordinate;
 }
 
-Coordinate read_coordinate(const Path& path, const zarr::Array& array) {
+Coordinate read_coordinate(const Path& path, const zarr::Array& array, CoordinateExtent extent) {
   const std::string& type = array.data_type;
   const bool has_numbers = type.size() == 3 && std::string_view("biuf").find(type[1]) != std::string_view::npos;
   if (!has_numbers) return read_labels(path, array);
@@ -72,7 +80,7 @@ Coordinate read_coordinate(const Path& path, const zarr::Array& array) {
     coordinate.values = read_coordinate_values(path, array);
     return coordinate;
   }
-  // The grid of a regional model may be larger than all values that a node needs.
+  if (extent == CoordinateExtent::whole) coordinate.all_values = read_coordinate_values(path, array);
   constexpr std::size_t sample_count = 3;
   for (std::size_t sample = 0; sample < sample_count && array.get_scalar_count() != 0; ++sample) {
     zarr::Box box{array.shape, std::vector<std::size_t>(array.shape.size(), 1)};
@@ -111,7 +119,7 @@ NumberList read_coordinate_values(const Path& path, zarr::Array coordinate, cons
   return values;
 }
 
-RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable) {
+RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable, CoordinateExtent extent) {
   RecordLayout layout{{variable.shape.begin() + 1, variable.shape.end()}, {}, variable.get_text_attribute("units"), {}};
   if (!variable.dimensions.empty())
     layout.dimensions.assign(variable.dimensions.begin() + 1, variable.dimensions.end());
@@ -120,7 +128,7 @@ RecordLayout read_record_layout(const Path& path, const zarr::Store& store, cons
     if (array == store.arrays.end()) continue;
     if (array->shape.empty() && !array->unsupported_feature.empty()) zarr::check_readable(*array);
     if (array->shape == std::vector{layout.shape[index]} || array->attributes.contains(netcdf::labels_attribute))
-      layout.coordinates.push_back(read_coordinate(path, *array));
+      layout.coordinates.push_back(read_coordinate(path, *array, extent));
   }
   // Scalar ones are left out, since the time of a forecast's start is among them.
   const auto is_record_dimension = [&](const std::string& name) {
@@ -132,7 +140,7 @@ RecordLayout read_record_layout(const Path& path, const zarr::Store& store, cons
     if (std::ranges::count(names, array.name) != 0 && layout.find_coordinate(array.name) == nullptr &&
         array.unsupported_feature.empty() && !array.dimensions.empty() &&
         std::ranges::all_of(array.dimensions, is_record_dimension))
-      layout.coordinates.push_back(read_coordinate(path, array));
+      layout.coordinates.push_back(read_coordinate(path, array, extent));
   }
   return layout;
 }
@@ -154,21 +162,29 @@ std::string RecordLayout::describe_difference(const RecordLayout& other, std::st
     return describe(format_layout(*this), format_layout(other));
   for (const Coordinate& coordinate : coordinates) {
     const Coordinate* expected = other.find_coordinate(coordinate.name);
-    if (expected == nullptr || coordinate.values.size() != expected->values.size()) continue;
+    // ForcingDescription has neither labels nor numbers for some axes.
+    if (expected == nullptr || (expected->values.empty() && expected->label_format.empty())) continue;
     // A single label, such as ERA5's "expver", locates nothing.
     const auto dimension = std::ranges::find(dimensions, coordinate.name);
     const bool has_one_label = dimension != dimensions.end() && shape.at(dimension - dimensions.begin()) == 1;
-    if (coordinate.label_format == expected->label_format && coordinate.label_hash != expected->label_hash &&
-        !has_one_label)
+    if (coordinate.label_format != expected->label_format && !has_one_label) {
+      const auto format_encoding = [](const Coordinate& labels) {
+        return labels.label_format.empty() ? "numbers" : "labels in " + labels.label_format;
+      };
+      return describe(fmt::format(R"(the coordinate "{}" as {})", coordinate.name, format_encoding(coordinate)),
+                      format_encoding(*expected) + ". They cannot be compared, so store them in one way");
+    }
+    if (coordinate.values.size() != expected->values.size()) continue;
+    if (coordinate.label_hash != expected->label_hash && !has_one_label)
       return describe(fmt::format("some labels of \"{}\"", coordinate.name), "others, or another order");
     if (!coordinate.units.empty() && !expected->units.empty() &&
         normalize_units(coordinate) != normalize_units(*expected)) {
       return describe(fmt::format(R"(the coordinate "{}" in "{}")", coordinate.name, coordinate.units),
                       fmt::format("that in \"{}\"", expected->units));
     }
-    if (const std::size_t index = find_different_value(coordinate, *expected); index != coordinate.values.size()) {
-      return describe(fmt::format("the coordinate \"{}\" = {}", coordinate.name, coordinate.values[index]),
-                      fmt::format("{} at the same index", expected->values[index]));
+    if (const auto values = find_different_values(coordinate, *expected)) {
+      return describe(fmt::format("the coordinate \"{}\" = {}", coordinate.name, values->first),
+                      fmt::format("{} at the same index", values->second));
     }
   }
   return "";

@@ -16,9 +16,10 @@ struct Coordinate {
   std::string name;
   std::string units{};
   NumberList values{};  ///< All of them, or a few samples if it has several dimensions.
-  /// For one of text: how its labels are stored, and a hash that is comparable if that is equal.
+  /// For one of text: how its labels are stored, and the hash of what is stored.
   std::string label_format{};
   std::uint64_t label_hash = 0;
+  NumberList all_values{};  ///< Of one with several dimensions, under CoordinateExtent::whole. Not encoded.
 
   static auto get_fields(auto& self) {
     return std::tie(self.name, self.units, self.values, self.label_format, self.label_hash);
@@ -43,8 +44,12 @@ struct RecordLayout {
   static auto get_fields(auto& self) { return std::tie(self.shape, self.dimensions, self.units, self.coordinates); }
 };
 
+/// What is read of a coordinate with several dimensions. It may be larger than all values that a node needs.
+enum class CoordinateExtent : std::uint8_t { samples, whole };
+
 /// `variable` is an array of `store`, which is at `path`. Throws reprise::Error.
-RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable);
+RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable,
+                                CoordinateExtent extent);
 /// Returns the unpacked values of `box` of the array `coordinate`, or of all of it. Throws reprise::Error.
 NumberList read_coordinate_values(const Path& path, zarr::Array coordinate,
                                   const std::optional<zarr::Box>& box = std::nullopt);

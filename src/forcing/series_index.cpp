@@ -31,9 +31,10 @@ SeriesIndex scan_files(const SeriesSource& source, const std::function<void()>& 
     const files::UntrackedReads untracked(has_wildcard_name && source.state.output_version == 0);
     return zarr::expand_pattern(source.state.directory, source.pattern);
   }();
+  const CoordinateExtent extent = paths.size() > 1 ? CoordinateExtent::whole : CoordinateExtent::samples;
   for (const Path& path : paths) {
     try {
-      std::optional<SourceFile> file = read_source_file(source.resolve_path(path), source.variable);
+      std::optional<SourceFile> file = read_source_file(source.resolve_path(path), source.variable, extent);
       report_progress();
       // Each variable may have its own files. If none has this one, the error lists those of the last.
       if (!file && index.files.empty() && &path == &paths.back())
@@ -54,6 +55,7 @@ SeriesIndex scan_files(const SeriesSource& source, const std::function<void()>& 
     }
   }
   if (index.files.empty()) throw Error(fmt::format("'{}' has no record of \"{}\"", source.pattern, source.variable));
+  for (Coordinate& coordinate : index.layout.coordinates) coordinate.all_values = {};
   index.match_count = paths.size();
   index.is_fresh = true;
   return index;

@@ -82,7 +82,7 @@ std::size_t SourceFile::count_record_chunks() const {
   return count;
 }
 
-std::optional<SourceFile> read_source_file(const Path& path, const std::string& variable) {
+std::optional<SourceFile> read_source_file(const Path& path, const std::string& variable, CoordinateExtent extent) {
   const std::uint64_t stamp = read_source_stamp(path, variable);
   const zarr::Store store = zarr::parse_metadata(zarr::read_metadata(path, 0));
   const auto found = std::ranges::find(store.arrays, variable, &zarr::Array::name);
@@ -97,7 +97,7 @@ std::optional<SourceFile> read_source_file(const Path& path, const std::string& 
   file.packing = cf::parse_packing(variable, array.encoding.decoded_type, array.attributes);
   file.packing.valid_range = cf::parse_valid_range(variable, array.encoding.decoded_type, array.attributes);
   file.time_axis = read_time_axis(path, store, array);
-  file.layout = read_record_layout(path, store, array);
+  file.layout = read_record_layout(path, store, array, extent);
   file.layout_hash = file.layout.compute_hash();
   return file;
 }

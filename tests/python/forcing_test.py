@@ -8,11 +8,14 @@ import unittest
 import warnings
 from pathlib import Path
 
+import numcodecs
 import numpy as np
 import reprise
 import xarray
+import zarr
 
 HAS_NETCDF4 = importlib.util.find_spec("netCDF4") is not None
+FORMAT = {} if zarr.__version__.startswith("2.") else {"zarr_format": 2}
 CELLS = np.arange(35.0).reshape(5, 7)
 UNITS = "seconds since 2024-03-01"
 
@@ -199,7 +202,10 @@ class ForcingTest(unittest.TestCase):
                 ({"x": np.arange(7) + 90_000_000}, {"x": np.arange(7) + 90_000_001}, 'coordinate "x" = 90000001'),
                 ({"y": list("abcde")}, {"y": list("abcde")}, ""),
                 ({"y": list("abcde")}, {"y": list("bacde")}, 'labels of "y"'),
-                ({"lon": (("y", "x"), CELLS)}, {"lon": (("y", "x"), CELLS + 1)}, 'coordinate "lon" = 1')):
+                ({"lon": (("y", "x"), CELLS)}, {"lon": (("y", "x"), CELLS + 1)}, 'coordinate "lon" = 1'),
+                ({"lon": (("y", "x"), CELLS / 7)}, {"lon": (("y", "x"), np.float32(CELLS / 7))}, ""),
+                ({"lon": (("y", "x"), CELLS)}, {"lon": (("y", "x"), CELLS + (CELLS == 9) / 2)}, '"lon" = 9.5'),
+                ({"y": list("abcde")}, {"y": np.arange(5)}, '"y" as numbers')):
             with self.subTest(message):
                 write_grid("a.nc", 0, **first)
                 write_grid("b.nc", 1, **second)
@@ -207,3 +213,23 @@ class ForcingTest(unittest.TestCase):
                     self.assert_refused(f"b.nc.*{message}.*a.nc", 0)
                 else:
                     np.testing.assert_array_equal(self.load_wind(1), compute_wind(1))
+
+    def test_labels_of_stores_are_compared_or_refused(self) -> None:
+        def write_labels(name: str, hour: int, labels: str, compressor: object) -> None:
+            time = ("time", [hour], {"units": "hours since 2024-03-01"})
+            dataset = xarray.Dataset({"u10": (("time", "y", "x"), compute_wind([hour]))},
+                                     {"time": time, "y": list(labels)})
+            encoding = {"compressors" if FORMAT else "compressor": compressor}
+            dataset.to_zarr(self.directory / name, mode="w", encoding={"y": encoding}, **FORMAT)
+
+        write_labels("a.zarr", 0, "abcde", numcodecs.GZip())
+        write_labels("b.zarr", 1, "abcde", numcodecs.GZip())
+        with open(self.directory / "b.zarr/y/0", "r+b") as chunk:
+            chunk.seek(4)
+            chunk.write(b"time")
+        np.testing.assert_array_equal(self.load_wind(1), compute_wind(1))
+        self.start_runtime()
+        write_labels("b.zarr", 1, "bacde", numcodecs.GZip())
+        self.assert_refused('b.zarr.*labels of "y"', 0)
+        write_labels("b.zarr", 1, "bacde", None)
+        self.assert_refused("b.zarr.*cannot be compared", 0)
