@@ -15,3 +15,15 @@ digest, so runs of 0.7.0 resume.
 **Cost.** A load of such a store copies each piece once more. Stores of 0.7.0 and histories lack the attribute, and load as before.
 
 **Test.** The case.
+
+## A record with other tiles than its history's first
+
+Found by a model acting as a tester. A history had only the list of its first record, so the records of a hot start under other tile counts loaded with NaN on land.
+
+| Option | Assessment |
+| --- | --- |
+| The union of all lists | A NaN that the program has put on land would load as 0 from a record that had its tile |
+| A list for each time | The loader has only the metadata, and xarray may convert the times |
+| The lists that differ, each with its first index | **Chosen.** `reprise_later_omitted_tiles` follows the removal and the copy of records |
+
+It costs one more file in the append that changes the tiles. The test is `Bugs.growth-later-record-on-other-tiles-gives-nan`.

@@ -302,6 +302,8 @@ void HistoryStore::publish_record_count(const Path& staging_path, std::size_t re
   for (const std::string& name : names) documents_[name + "/.zarray"]["shape"][0] = record_count;
   if (is_shrinking) publish_metadata(staging_path);
   std::map<std::string, std::string> texts;
+  for (const std::string& key : std::exchange(changed_attribute_keys_, {}))
+    texts[key] = format_document(documents_.at(key));
   for (const std::string& name : names) {
     const std::string key = name + "/.zarray";
     const std::string text = format_document(documents_.at(key));
@@ -312,7 +314,19 @@ void HistoryStore::publish_record_count(const Path& staging_path, std::size_t re
   if (is_growing) publish_metadata(staging_path);
 }
 
-void HistoryStore::append_records(std::span<const StagedRecord> records) {
+void HistoryStore::copy_omitted_tiles(const json& source_documents, std::size_t source_index, std::size_t index) {
+  for (const std::string& name : list_own_arrays()) {
+    if (replace_omitted_tiles(documents_, name, index, find_omitted_tiles(source_documents, name, source_index)))
+      changed_attribute_keys_.insert(name + "/.zattrs");
+  }
+}
+
+void HistoryStore::append_records(std::span<const StagedRecord> records, const json& staged_documents) {
+  copy_omitted_tiles(staged_documents, 0, get_record_count());
+  publish_records(records);
+}
+
+void HistoryStore::publish_records(std::span<const StagedRecord> records) {
   const std::size_t index = get_record_count();
   if (index == 0) disk_.sync_directory(path_.parent_path());
   move_chunks(records, index);
@@ -342,6 +356,10 @@ void HistoryStore::clear_chunk_end(const Path& staging_path, const RecordArray& 
 void HistoryStore::remove_records(const Path& staging_path, std::size_t first_index, bool should_clear_added_arrays) {
   const std::vector<RecordArray> arrays =
       should_clear_added_arrays ? list_record_arrays(documents_) : list_own_record_arrays();
+  for (const RecordArray& array : arrays) {
+    if (replace_omitted_tiles(documents_, array.name, first_index, std::nullopt))
+      changed_attribute_keys_.insert(array.name + "/.zattrs");
+  }
   publish_record_count(staging_path, first_index);
   for (const RecordArray& array : arrays) {
     for (const std::string& key : disk_.list_directory(*directory_ / array.name)) {
@@ -387,10 +405,11 @@ void HistoryStore::copy_records(const HistoryStore& source, std::size_t first_in
   for (std::size_t index = first_index; index < source.get_record_count();) {
     std::vector<StagedRecord> batch;
     for (; index < source.get_record_count() && batch.size() < copied_batch_size; ++index) {
+      copy_omitted_tiles(source.documents_, index, get_record_count() + batch.size());
       batch.push_back({staging_path / fmt::format(".copy-{}", batch.size()), {}});
       source.stage_record(index, batch.back().staging_path);
     }
-    append_records(batch);
+    publish_records(batch);
   }
 }
 

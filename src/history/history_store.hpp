@@ -55,8 +55,8 @@ class HistoryStore {
   void create_store(const Path& staging_path, const nlohmann::json& staged_documents);
   /// Adds those of the missing constant arrays whose chunks are staged.
   void add_constant_arrays(const Path& staging_path, const nlohmann::json& staged_documents);
-  /// Publishes `records` after the last one, durably. They share their fsyncs.
-  void append_records(std::span<const StagedRecord> records);
+  /// Publishes `records` after the last one, durably. They share their fsyncs, and `staged_documents`.
+  void append_records(std::span<const StagedRecord> records, const nlohmann::json& staged_documents);
   /// Makes the records durable, whose writer may have failed before it did.
   void sync_metadata() { disk_.sync_directory(*directory_); }
   /// Removes the records from `first_index` on, and the chunks of incomplete ones. The values of added arrays stay
@@ -76,6 +76,9 @@ class HistoryStore {
   [[nodiscard]] std::optional<std::string> read_record_part(const RecordArray& array, std::size_t index,
                                                             const std::string& suffix) const;
   void stage_record(std::size_t index, const Path& staging_path) const;
+  /// The records from `index` on get the omitted tiles of that at `source_index`, with the next publish_records().
+  void copy_omitted_tiles(const nlohmann::json& source_documents, std::size_t source_index, std::size_t index);
+  void publish_records(std::span<const StagedRecord> records);
   void move_chunks(std::span<const StagedRecord> records, std::size_t first_index);
   /// Resets the records from `first_index` on in the chunk `name`, which has earlier ones too.
   void clear_chunk_end(const Path& staging_path, const RecordArray& array, const std::string& name,
@@ -90,6 +93,7 @@ class HistoryStore {
   ArrayNames own_arrays_;
   std::shared_ptr<const Path> directory_;  ///< See Disk::pin_directory().
   nlohmann::json documents_;
+  std::set<std::string> changed_attribute_keys_;  ///< Of the `documents_` whose files are outdated.
 };
 
 }  // namespace reprise::history

@@ -186,7 +186,7 @@ std::size_t HistoryWriter::append_records(std::span<const StagedRecord> records,
     store.sync_metadata();
   } else {
     observer(records);
-    store.append_records(records);
+    store.append_records(records, documents);
   }
   if (is_hidden &&
       open_store(get_hidden_path()).count_records_until(stamp.time) == open_store(get_hidden_path()).get_record_count())

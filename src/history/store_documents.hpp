@@ -42,6 +42,17 @@ std::vector<std::string> list_constant_names(const nlohmann::json& documents);
 /// Returns the paths of the chunks of the constant array `name` within the store.
 std::vector<std::string> list_constant_chunks(const nlohmann::json& documents, const std::string& name);
 
+/// Returns the zarr::omitted_tiles_attribute that holds for the record at `index`, or an empty text. `first_tiles` is
+/// that attribute of the array, and `later_tiles` its zarr::later_omitted_tiles_attribute. Throws Error if that is
+/// malformed.
+std::string select_omitted_tiles(std::string first_tiles, std::string_view later_tiles, std::size_t index);
+/// The same for the array `name` of `documents`.
+std::string find_omitted_tiles(const nlohmann::json& documents, const std::string& name, std::size_t index);
+/// Drops the omitted tiles of the records from `index` on, which get `tiles` instead if that is set. Returns whether
+/// the attributes of the array `name` have changed.
+bool replace_omitted_tiles(nlohmann::json& documents, const std::string& name, std::size_t index,
+                           const std::optional<std::string>& tiles);
+
 /// Returns why the values of the record array `name` of `staged_documents` would have another meaning in the store
 /// with `documents`, or nothing.
 std::optional<std::string> find_array_difference(const nlohmann::json& documents,

@@ -15,6 +15,7 @@
 
 #include "checkpoint/format.hpp"
 #include "encoding/scalars.hpp"
+#include "history/store_documents.hpp"
 #include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
 #include "runtime/time_means.hpp"
@@ -489,12 +490,15 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   return {array, replacement};
 }
 
-/// Returns the tiles that save_fields, or the first record of a history, has omitted from the array. A program
+/// Returns the tiles that save_fields, or a record of a history, has omitted from the array. A program
 /// without a masked grid, such as one that analyzes a history, gets the fill values of a record.
 std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool has_masked_grid) {
   const zarr::Array& array = matched.array;
-  const std::string text = array.get_text_attribute(zarr::omitted_tiles_attribute);
-  if (text.empty() || (array.record ? !has_masked_grid : array.is_foreign || matched.unpacking)) return std::nullopt;
+  if (array.record ? !has_masked_grid : array.is_foreign || matched.unpacking) return std::nullopt;
+  const std::string text = history::select_omitted_tiles(array.get_text_attribute(zarr::omitted_tiles_attribute),
+                                                         array.get_text_attribute(zarr::later_omitted_tiles_attribute),
+                                                         array.record ? array.record->index : 0);
+  if (text.empty()) return std::nullopt;
   auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count);
   if (!mask || !array.record) return mask;
   // Another program may have kept the attribute for a part of the grid.
