@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "checkpoint/temporary_files.hpp"
+#include "files/protocol.hpp"
 #include "files/server_link.hpp"
 #include "history/history_writer.hpp"
 #include "output/output_files.hpp"
@@ -29,13 +30,15 @@ std::string create_name_prefix() {
   gethostname(host.data(), host.size() - 1);
   std::error_code ignored;
   const std::string scope = host.data() + std::filesystem::read_symlink("/proc/self/ns/pid", ignored).string();
-  return fmt::format(".reprise-{:016x}-", XXH3_128bits(scope.data(), scope.size()).high64);
+  // In a command of a run, the outputs are files of code outside tasks. The file layer renames no hidden one to those.
+  return fmt::format("{}{:016x}-", files::has_server() ? ".staging-" : files::hidden_name_prefix,
+                     XXH3_128bits(scope.data(), scope.size()).high64);
 }
 
 class LocalOutputService final : public OutputService {
  public:
   explicit LocalOutputService(Platform& platform)
-      : disk_(platform.get_disk()),
+      : disk_(files::has_server() ? get_unpinned_system_disk() : platform.get_disk()),
         monitor_(platform.create_monitor()),
         process_token_(storage::generate_token(platform)) {}
 

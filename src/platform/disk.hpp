@@ -147,5 +147,7 @@ void create_directories(Disk& disk, const Path& path);
 void write_file_atomically(Disk& disk, const Path& path, std::string_view bytes, OpenMode mode = OpenMode::replace);
 
 Disk& get_system_disk();
+/// Its pin_directory() returns the path itself. The file layer takes a path through /proc for a direct one.
+Disk& get_unpinned_system_disk();
 
 }  // namespace reprise

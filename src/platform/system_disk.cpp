@@ -119,7 +119,7 @@ class SystemFile final : public File {
   Descriptor descriptor_;
 };
 
-class SystemDisk final : public Disk {
+class SystemDisk : public Disk {
  public:
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
     const int flags = mode == OpenMode::read ? O_RDONLY : O_RDWR | O_CREAT | (mode == OpenMode::update ? 0 : O_TRUNC);
@@ -254,7 +254,17 @@ class SystemDisk final : public Disk {
   void remove(const Path& path) override { std::filesystem::remove_all(path); }
 };
 
+class UnpinnedSystemDisk final : public SystemDisk {
+ public:
+  std::shared_ptr<const Path> pin_directory(const Path& directory) override { return std::make_shared<Path>(directory); }
+};
+
 }  // namespace
+
+Disk& get_unpinned_system_disk() {
+  static auto* const disk = new UnpinnedSystemDisk;
+  return *disk;
+}
 
 Disk& get_system_disk() {
   static auto* const disk = new SystemDisk;  // Threads use it while static objects are destroyed.

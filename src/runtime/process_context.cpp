@@ -7,9 +7,12 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <iostream>
 #include <mutex>
 
+#include "identity/audit/pin_variable.hpp"
+#include "files/server_link.hpp"
 #include "execution/task_threads.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
@@ -46,6 +49,17 @@ void prepare_process() {
   limit_default_stack_size();
 }
 
+/// Sets the variables that join_run() needs again, if the program has cleared its environment.
+void restore_cleared_variables() {
+  const RuntimeScope scope;
+  std::ifstream initial_environment("/proc/self/environ");
+  for (std::string assignment; std::getline(initial_environment, assignment, '\0');) {
+    const std::string name = assignment.substr(0, assignment.find('='));
+    if (name.size() != assignment.size() && (name == agent_link_variable || name == pin_directory_variable))
+      setenv(name.c_str(), &assignment[name.size() + 1], 0);
+  }
+}
+
 }  // namespace
 
 std::uint32_t get_allowed_core_count() {
@@ -62,6 +76,7 @@ NodeContext create_process_context() {
   register_task_thread();
   static bool has_joined = false;
   if (has_joined) throw Error("a program that is started by the reprise command can create only one Runtime");
+  if (files::has_server()) restore_cleared_variables();
   if (const char* variable = std::getenv(agent_link_variable)) {
     const std::string socket_name = variable;
     unsetenv(agent_link_variable);
