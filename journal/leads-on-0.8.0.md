@@ -36,7 +36,7 @@ Models acting as testers noted these while the fixes of 0.8.0 were landing, and 
 
 | Lead | State | Case |
 | --- | --- | --- |
-| Lines with one machine's differing forcing are printed before the stop | Real. No fix was tried: lines would have to wait for the hashes of whole files | `differing-forcing-prints-lines-before-stop` |
+| Lines with one machine's differing forcing are printed before the stop | Since fixed: see [bug-forcing-differs-between-machines.md](bug-forcing-differs-between-machines.md) | `differing-forcing-prints-lines-before-stop` |
 | A fill value within a cell's samples | Since fixed: see [means-and-missing-values.md](means-and-missing-values.md) | `mean-averages-fill-value-within-range` |
 | Hidden records after a kill of all processes | They return with the next resume. Hiding by the shape alone has [failed before](history-ownership.md) | `killed-repeat-leaves-records-hidden` |
 | A square grid's dimensions in the other order | Axes have no names, so the call equals a right one | `square-grid-is-transposed` |

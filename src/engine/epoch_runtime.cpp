@@ -50,7 +50,13 @@ void EpochRuntime::stop_threads() {
   get_executor().stop();
 }
 
+void EpochRuntime::run_forcing_comparison() {
+  if (auto request = forcing_comparison_.take_request())
+    forcing_comparison_.add_result(run_collective(*std::move(request)));
+}
+
 void EpochRuntime::wait_for_value(FutureState& future) {
+  compare_forcing();
   if (std::exchange(future.is_unverified, false)) future_router_.start_verification();
   if (load_monitor_) load_monitor_->record_wait(future.position);
   // The program may next change a file that the task has read, which restarts the run unless the task has finished.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "engine/checkpointer.hpp"
+#include "engine/forcing_comparison.hpp"
 #include "engine/future_router.hpp"
 #include "engine/placement_controller.hpp"
 #include "engine/service_thread.hpp"
@@ -50,6 +51,11 @@ class EpochRuntime {
   void wait_for_value(FutureState& future);
   /// Blocks until all nodes are known to run the same program.
   void wait_for_identity();
+  /// Call it before the program gets a result. Blocks while the machines compare the forcing that they have begun to
+  /// use.
+  void compare_forcing() {
+    if (!stream_.forcing_uses.empty()) run_forcing_comparison();
+  }
   /// Starts `request`, and blocks for its result.
   std::string run_collective(Collectives::Request request);
 
@@ -59,6 +65,7 @@ class EpochRuntime {
   void abort_run(const std::string& message);
 
  private:
+  void run_forcing_comparison();
   void drain_messages(Duration timeout);
   void on_tick(Duration now, Duration idle_duration);
   void count_field_bytes();
@@ -69,6 +76,7 @@ class EpochRuntime {
   Stream& stream_;
   Engine engine_;
   IdentityExchange identity_exchange_{stream_, engine_};
+  ForcingComparison forcing_comparison_{stream_, identity_exchange_};
   Checkpointer checkpointer_;
   Migrator migrator_{stream_, engine_};
   SkewLimiter skew_limiter_{stream_, engine_};

@@ -170,8 +170,34 @@ void ForcingSeries::record_use(const SeriesRecord& record, const SourceFile& fil
   if (!is_copied) is_copied = record_used_file(file);
   if (!*is_copied) return;
   has_copies_ = true;
+  are_copies_recorded_.resize(records_.size());
+  const auto index = static_cast<std::size_t>(&record - records_.data());
+  if (are_copies_recorded_[index]) return;
   const std::size_t first_record = find_first_record_of_files(file, record.index);
-  if (recorded_copies_.emplace(record.file_index, first_record).second) record_used_copy(file, first_record);
+  record_used_copy(file, first_record);
+  const auto try_mark_record = [&](std::size_t other) {
+    if (other >= records_.size() || records_[other].file_index != record.file_index ||
+        find_first_record_of_files(file, records_[other].index) != first_record)
+      return false;
+    are_copies_recorded_[other] = true;
+    return true;
+  };
+  for (std::size_t other = index; try_mark_record(other);) ++other;
+  for (std::size_t other = index - 1; try_mark_record(other);) --other;
+}
+
+std::optional<std::pair<double, double>> ForcingSeries::find_copy_interval(double time) const {
+  const std::scoped_lock lock(file_mutex_);
+  if (!has_copies_) return std::nullopt;
+  const auto next = std::ranges::upper_bound(records_, time, {}, &SeriesRecord::time);
+  const auto is_recorded = [this](std::size_t index) { return index < records_.size() && are_copies_recorded_[index]; };
+  std::size_t first = next - records_.begin() - 1;
+  if (!is_recorded(first)) return std::pair(time, time);
+  std::size_t last = first;
+  while (is_recorded(last + 1)) ++last;
+  // A run seldom goes back, so the search for earlier ones is short.
+  for (int count = 0; count < 64 && is_recorded(first - 1); ++count) --first;
+  return std::pair(records_[first].time, records_[last].time);
 }
 
 void ForcingSeries::record_interval(std::size_t record_index, double time, GapLimits limits) const {

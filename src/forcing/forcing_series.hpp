@@ -54,11 +54,14 @@ class ForcingSeries {
   /// Throws OutdatedSeriesError if the file no longer agrees with the index.
   std::shared_ptr<const SourceFile> get_file(std::size_t file_index) const;
   std::shared_ptr<CachedChunk> get_chunk(std::size_t file_index, std::size_t chunk) const;
-  /// A task is about to use values of `record`, which `file` has.
+  /// A task is about to use values of `record`, an element of get_records(), which `file` has.
   void record_use(const SeriesRecord& record, const SourceFile& file) const;
   /// A task has used the record `record_index` for `time`. If the machines have copies of the files, they compare what
   /// follows, since one that lacks a file may see no gap.
   void record_interval(std::size_t record_index, double time, GapLimits limits) const;
+  /// The tasks for `time` have finished. Returns the first and the last time that need no further record_used_copy(),
+  /// or nothing if the machines have no copies of their own.
+  [[nodiscard]] std::optional<std::pair<double, double>> find_copy_interval(double time) const;
 
  private:
   void add_records(std::size_t file_index, std::map<std::pair<std::string, std::string>, cf::TimeUnits>& known_units);
@@ -76,8 +79,8 @@ class ForcingSeries {
 
   mutable std::mutex file_mutex_;
   mutable std::map<std::size_t, std::weak_ptr<const SourceFile>> files_;
-  mutable std::vector<std::optional<bool>> are_files_copied_;              ///< Set at their first use.
-  mutable std::set<std::pair<std::size_t, std::size_t>> recorded_copies_;  ///< Each file and first record.
+  mutable std::vector<std::optional<bool>> are_files_copied_;  ///< Set at their first use.
+  mutable std::vector<bool> are_copies_recorded_;              ///< For each of `records_`, once there is a copy.
   mutable bool is_used_ = false;
   mutable std::atomic<bool> has_copies_ = false;
   mutable std::set<std::size_t> recorded_intervals_;  ///< The latest.

@@ -60,7 +60,10 @@ Coordinate read_labels(const Path& path, const zarr::Array& array) {
     return {array.name, "", {}, "NetCDF", XXH3_64bits(labels.data(), labels.size())};
   }
   Coordinate coordinate{
-      array.name, "", {}, fmt::format(R"(Zarr with the compressor "{}" and the chunks {})", array.compressor, array.chunk_shape)};
+      array.name,
+      "",
+      {},
+      fmt::format(R"(Zarr with the compressor "{}" and the chunks {})", array.compressor, array.chunk_shape)};
   const std::size_t time_end = array.compressor == "gzip" && !array.sharding ? 8 : 0;  // Its header has the time.
   for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
     const Descriptor file = zarr::open_chunk_file(path, array.get_chunk_name(chunk));
@@ -119,7 +122,8 @@ NumberList read_coordinate_values(const Path& path, zarr::Array coordinate, cons
   return values;
 }
 
-RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable, CoordinateExtent extent) {
+RecordLayout read_record_layout(const Path& path, const zarr::Store& store, const zarr::Array& variable,
+                                CoordinateExtent extent) {
   RecordLayout layout{{variable.shape.begin() + 1, variable.shape.end()}, {}, variable.get_text_attribute("units"), {}};
   if (!variable.dimensions.empty())
     layout.dimensions.assign(variable.dimensions.begin() + 1, variable.dimensions.end());

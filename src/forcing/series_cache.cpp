@@ -63,6 +63,13 @@ std::shared_ptr<const ForcingSeries> get_series(const SeriesKey& key) {
   return entry->series;
 }
 
+std::shared_ptr<const ForcingSeries> find_cached_series(SeriesKey key) {
+  key.state.output_version = 0;
+  const std::shared_ptr<CacheEntry> entry = get_cache_entry(key);
+  const std::scoped_lock lock(entry->mutex);
+  return entry->series;
+}
+
 std::shared_ptr<const ForcingSeries> find_series_without_outputs(SeriesKey key) {
   if (std::exchange(key.state.output_version, 0) == 0) return nullptr;
   const std::shared_ptr<CacheEntry> entry = get_cache_entry(key);

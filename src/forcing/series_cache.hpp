@@ -18,6 +18,8 @@ enum class Refresh : std::uint8_t {
 };
 
 std::shared_ptr<const ForcingSeries> get_series(const SeriesKey& key);
+/// Returns null unless this process has the series of the original files of `key`. Reads no file.
+std::shared_ptr<const ForcingSeries> find_cached_series(SeriesKey key);
 /// If the pattern of `key` matches outputs of the run, returns the series of its other files. Returns null if it
 /// matches none, or if the others form no series.
 std::shared_ptr<const ForcingSeries> find_series_without_outputs(SeriesKey key);

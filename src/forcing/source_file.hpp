@@ -29,7 +29,8 @@ struct SourceFile {
 };
 
 /// Returns nothing if the file has no such `variable`. Throws reprise::Error or std::system_error.
-std::optional<SourceFile> read_source_file(const Path& path, const std::string& variable, CoordinateExtent extent = CoordinateExtent::samples);
+std::optional<SourceFile> read_source_file(const Path& path, const std::string& variable,
+                                           CoordinateExtent extent = CoordinateExtent::samples);
 
 /// Changes with each write to the open `file`, and is 0 if that is negative.
 std::uint64_t read_file_stamp(int file);

@@ -16,7 +16,7 @@ namespace reprise {
 class Collectives {
  public:
   /// Tells apart collectives that start at one stream position.
-  enum class Purpose : std::uint8_t { call, output, checkpoint, tuning, migration, skew_limit, restoration };
+  enum class Purpose : std::uint8_t { call, output, checkpoint, tuning, migration, skew_limit, restoration, forcing };
 
   struct Request {
     Purpose purpose = Purpose::call;

@@ -271,6 +271,25 @@ std::string encode_forcing_arguments(const FieldEntry& entry, std::string_view p
   return std::string(view_bytes(numbers)) + storage::encode(source);
 }
 
+/// Must precede the launch with `closure`.
+void record_forcing_use(detail::Frontend& frontend, std::shared_ptr<const ForcingClosure> closure, double time) {
+  constexpr std::size_t max_use_count = 1024;
+  const forcing::SeriesName& name = closure->key.name;
+  const std::uint64_t key =
+      detail::mix_hash(detail::mix_hash(detail::hash_name(name.pattern), detail::hash_name(name.variable)),
+                       detail::hash_name(name.time_units));
+  const auto find_copy_interval = [closure = std::move(closure), time] {
+    const auto series = forcing::find_cached_series(closure->key);
+    const auto interval = series ? series->find_copy_interval(time) : std::nullopt;
+    return interval ? TimeInterval{interval->first, interval->second} : TimeInterval{};
+  };
+  ForcingUses& uses = frontend.forcing_uses;
+  uses[key] = {frontend.position + frontend.get_backend().count_unreleased_positions(), time, find_copy_interval};
+  // The latest ones stay, since all nodes of an epoch have those.
+  if (uses.size() > max_use_count)
+    uses.erase(std::ranges::min_element(uses, {}, [](const auto& entry) { return entry.second.position; }));
+}
+
 }  // namespace
 
 ForcingDescription Runtime::describe_forcing(std::string_view path, std::string_view variable,
@@ -337,6 +356,7 @@ void Runtime::load_forcing(std::string_view path, const std::vector<NamedField>&
         is_grid,
         options.max_gap,
         XXH3_64bits(ids.data(), sizeof(ids))});
+    if (frontend_->layout.node_count > 1) record_forcing_use(*frontend_, closure, time);
     std::vector<DynamicAccess> accesses{{field, get_owned_cells(tiles).handle, Privilege::write}};
     if (options.indices) accesses.push_back({options.indices->handle, tiles.get_tiles().handle, Privilege::read});
     launch_dynamic(get_element_type(field, site).size == sizeof(float) ? float_forcing_task : double_forcing_task,

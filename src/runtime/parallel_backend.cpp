@@ -113,6 +113,7 @@ class ParallelBackend final : public Backend {
     const bool is_read = lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
       read_elements_in_pieces(stream_, epoch.get_engine(), read.get_access(0), destination);
       epoch.wait_for_identity();
+      epoch.compare_forcing();
     });
     if (!is_read) {
       copy_read_result(resumer_.read_wait_result(site), destination);

@@ -7,6 +7,7 @@
 #include "diagnostics/collector.hpp"
 #include "diagnostics/finite_check.hpp"
 #include "placement/placement.hpp"
+#include "stream/forcing_uses.hpp"
 #include "stream/future_state.hpp"
 #include "stream/node_context.hpp"
 #include "stream/service_lock.hpp"
@@ -76,6 +77,7 @@ struct Stream {
   bool have_loop_views_moved = false;
   bool has_python_exception = false;  ///< It ends the program, but std::uncaught_exceptions() does not count it.
   bool is_reading_store = false;  ///< The program is in a call whose tasks need the earlier outputs to be published.
+  ForcingUses forcing_uses;       ///< Since the last wait that the node has executed. See ForcingComparison.
   /// Set while there is an engine. Runs operations and moves messages until the predicate is true.
   std::function<void(const std::function<bool()>&)> block_until;
   /// Passes the `entries` of all nodes to `consume` on node 0, without blocking. All nodes must call it at one
