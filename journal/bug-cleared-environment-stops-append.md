@@ -7,6 +7,7 @@ and it renames no directory from there. `save_fields` failed too, as did any com
 
 **Fix.** The runtime takes the link from the initial environment, so the program joins its run. A runtime that is alone under the layer stages under an ordinary name, so its outputs are
 files of code outside tasks. The second attempt failed on the store's path through `/proc/self/fd`, which is direct too; such a runtime now uses the path itself.
+The third hung in a command of `main`, whose runtime declared its outputs as if it were the node's. It now makes no request of its own.
 
 **Cost.** One read of `/proc/self/environ`. A program behind `env -i` still runs sequentially on each node.
 

@@ -32,11 +32,15 @@ struct Reply {
   std::string text;
 };
 
-/// Returns null if the process has no server.
-const PreloadInterface* get_interface() {
+std::atomic<bool> is_detached = false;
+
+const PreloadInterface* find_served_interface() {
   static const auto* const interface = static_cast<const PreloadInterface*>(dlsym(RTLD_DEFAULT, interface_symbol));
   return interface != nullptr && interface->has_server() ? interface : nullptr;
 }
+
+/// Returns null if the runtime has no server.
+const PreloadInterface* get_interface() { return is_detached ? nullptr : find_served_interface(); }
 
 /// Throws std::system_error.
 Reply send_request(const RequestHeader& request, const std::string& path, const std::string& second_path = "") {
@@ -116,6 +120,8 @@ bool share_offset(int descriptor, int other_descriptor) {
 }  // namespace
 
 bool has_server() { return get_interface() != nullptr; }
+void detach_runtime() { is_detached = true; }
+bool are_file_calls_intercepted() { return find_served_interface() != nullptr; }
 
 void report_base_directory() {
   if (has_server()) call_server({Operation::report_base_directory});

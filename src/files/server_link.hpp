@@ -17,6 +17,11 @@
 namespace reprise::files {
 
 bool has_server();
+/// The runtime of this process is no node of the run, as in a command of `main`. It has no server from now on, so its
+/// file calls are those of any code outside tasks.
+void detach_runtime();
+/// Also true after detach_runtime().
+bool are_file_calls_intercepted();
 /// The working directory in which the agent has started the program. Empty without a server.
 const std::string& get_agent_directory();
 /// After expect_input_records(): whether every file that the run has read still exists. False without a server.

@@ -8,7 +8,6 @@
 #include "encoding/cf_time.hpp"
 #include "encoding/scalars.hpp"
 #include "reprise/error.hpp"
-#include "zarr/zarr_format.hpp"
 
 namespace reprise::history {
 namespace {
@@ -93,35 +92,36 @@ std::string get_text_attribute(const json& documents, const std::string& array_n
 }
 
 std::map<std::size_t, std::string> parse_later_tiles(std::string_view text) try {
-  return text.empty() ? std::map<std::size_t, std::string>() : json::parse(text).get<std::map<std::size_t, std::string>>();
+  return text.empty() ? std::map<std::size_t, std::string>()
+                      : json::parse(text).get<std::map<std::size_t, std::string>>();
 } catch (const json::exception& error) {
-  throw Error(fmt::format("the attribute {} is invalid: {}", zarr::later_omitted_tiles_attribute, error.what()));
+  throw Error(fmt::format("the attribute {} is invalid: {}", later_omitted_tiles_attribute, error.what()));
 }
 
 }  // namespace
 
-std::string select_omitted_tiles(std::string first_tiles, std::string_view later_tiles, std::size_t index) {
+std::string select_omitted_tiles(const std::string& first_tiles, std::string_view later_tiles, std::size_t index) {
   const std::map<std::size_t, std::string> entries = parse_later_tiles(later_tiles);
   const auto next = entries.upper_bound(index);
-  return next != entries.begin() ? std::prev(next)->second : std::move(first_tiles);
+  return next != entries.begin() ? std::prev(next)->second : first_tiles;
 }
 
 std::string find_omitted_tiles(const json& documents, const std::string& name, std::size_t index) {
-  return select_omitted_tiles(get_text_attribute(documents, name, zarr::omitted_tiles_attribute),
-                              get_text_attribute(documents, name, zarr::later_omitted_tiles_attribute), index);
+  return select_omitted_tiles(get_text_attribute(documents, name, omitted_tiles_attribute),
+                              get_text_attribute(documents, name, later_omitted_tiles_attribute), index);
 }
 
 bool replace_omitted_tiles(json& documents, const std::string& name, std::size_t index,
                            const std::optional<std::string>& tiles) {
-  const auto old_entries = parse_later_tiles(get_text_attribute(documents, name, zarr::later_omitted_tiles_attribute));
+  const auto old_entries = parse_later_tiles(get_text_attribute(documents, name, later_omitted_tiles_attribute));
   std::map<std::size_t, std::string> entries(old_entries.begin(), old_entries.lower_bound(index));
   const std::string previous_tiles =
-      entries.empty() ? get_text_attribute(documents, name, zarr::omitted_tiles_attribute) : entries.rbegin()->second;
+      entries.empty() ? get_text_attribute(documents, name, omitted_tiles_attribute) : entries.rbegin()->second;
   if (tiles && *tiles != previous_tiles) entries[index] = *tiles;
   if (entries == old_entries) return false;
   json& attributes = documents[name + "/.zattrs"];
-  attributes[zarr::later_omitted_tiles_attribute] = json(entries).dump();
-  if (entries.empty()) attributes.erase(zarr::later_omitted_tiles_attribute);
+  attributes[later_omitted_tiles_attribute] = json(entries).dump();
+  if (entries.empty()) attributes.erase(later_omitted_tiles_attribute);
   return true;
 }
 

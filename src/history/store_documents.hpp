@@ -15,6 +15,10 @@ inline constexpr const char* time_name = "time";
 inline constexpr const char* metadata_name = ".zmetadata";
 /// Every store has this file, so its links show where the program has moved one.
 inline constexpr const char* group_name = ".zgroup";
+/// The attribute of an array that lists the tiles which its grid has omitted, in a history those of the first record.
+inline constexpr const char* omitted_tiles_attribute = "reprise_omitted_tiles";
+/// Of a history whose records differ in those: JSON, with pairs of a first index and that attribute.
+inline constexpr const char* later_omitted_tiles_attribute = "reprise_later_omitted_tiles";
 
 using ArrayNames = std::set<std::string>;
 
@@ -42,10 +46,10 @@ std::vector<std::string> list_constant_names(const nlohmann::json& documents);
 /// Returns the paths of the chunks of the constant array `name` within the store.
 std::vector<std::string> list_constant_chunks(const nlohmann::json& documents, const std::string& name);
 
-/// Returns the zarr::omitted_tiles_attribute that holds for the record at `index`, or an empty text. `first_tiles` is
-/// that attribute of the array, and `later_tiles` its zarr::later_omitted_tiles_attribute. Throws Error if that is
+/// Returns the omitted_tiles_attribute that holds for the record at `index`, or an empty text. `first_tiles` is
+/// that attribute of the array, and `later_tiles` its later_omitted_tiles_attribute. Throws Error if that is
 /// malformed.
-std::string select_omitted_tiles(std::string first_tiles, std::string_view later_tiles, std::size_t index);
+std::string select_omitted_tiles(const std::string& first_tiles, std::string_view later_tiles, std::size_t index);
 /// The same for the array `name` of `documents`.
 std::string find_omitted_tiles(const nlohmann::json& documents, const std::string& name, std::size_t index);
 /// Drops the omitted tiles of the records from `index` on, which get `tiles` instead if that is set. Returns whether

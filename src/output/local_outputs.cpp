@@ -30,15 +30,15 @@ std::string create_name_prefix() {
   gethostname(host.data(), host.size() - 1);
   std::error_code ignored;
   const std::string scope = host.data() + std::filesystem::read_symlink("/proc/self/ns/pid", ignored).string();
-  // In a command of a run, the outputs are files of code outside tasks. The file layer renames no hidden one to those.
-  return fmt::format("{}{:016x}-", files::has_server() ? ".staging-" : files::hidden_name_prefix,
+  return fmt::format("{}{:016x}-",
+                     files::are_file_calls_intercepted() ? visible_staging_prefix : files::hidden_name_prefix,
                      XXH3_128bits(scope.data(), scope.size()).high64);
 }
 
 class LocalOutputService final : public OutputService {
  public:
   explicit LocalOutputService(Platform& platform)
-      : disk_(files::has_server() ? get_unpinned_system_disk() : platform.get_disk()),
+      : disk_(files::are_file_calls_intercepted() ? get_unpinned_system_disk() : platform.get_disk()),
         monitor_(platform.create_monitor()),
         process_token_(storage::generate_token(platform)) {}
 

@@ -16,9 +16,15 @@ namespace reprise::output {
 namespace {
 
 /// The subdirectory of a staging directory that holds a published store between the two renames that replace it.
-constexpr std::string_view replaced_directory_name = ".reprise-replaced";
+constexpr std::string_view replaced_directory_name = "replaced";
 /// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
-constexpr std::string_view removed_name = ".reprise-removed";
+constexpr std::string_view removed_name = "removed";
+
+/// Returns the path of one of the names above in the staging `directory`.
+Path get_reserved_path(const Path& directory, std::string_view name) {
+  const bool is_visible = directory.filename().native().starts_with(visible_staging_prefix);
+  return directory / fmt::format("{}{}", is_visible ? visible_staging_prefix : files::hidden_name_prefix, name);
+}
 
 /// A directory that exists if the mode of the file `staging_path` has been set, even if to the default one.
 Path get_mode_marker(const Path& staging_path) {
@@ -88,7 +94,7 @@ bool is_replaceable_by_store(Disk& disk, const Path& path) {
 
 // NFS and Lustre have no exchange, so `target` is missing for a moment. It never holds a partial directory.
 void exchange_by_renames(Disk& disk, const Path& source, const Path& target) {
-  const Path replaced_path = source.parent_path() / replaced_directory_name / target.filename();
+  const Path replaced_path = get_reserved_path(source.parent_path(), replaced_directory_name) / target.filename();
   disk.create_directory(replaced_path.parent_path());
   disk.rename(target, replaced_path);
   std::exception_ptr failure;
@@ -184,15 +190,17 @@ void rename_output(Disk& disk, const Path& source, const Path& target) {
 }
 
 void remove_staging_directory(Disk& disk, const Path& directory, const Path& output_directory) {
+  const Path removed_path = get_reserved_path(directory, removed_name);
+  const Path replaced_directory = get_reserved_path(directory, replaced_directory_name);
   const auto remove_atomically = [&](const Path& path) {
-    disk.rename(path, directory / removed_name);
-    disk.remove(directory / removed_name);
+    disk.rename(path, removed_path);
+    disk.remove(removed_path);
   };
-  disk.remove(directory / removed_name);
+  disk.remove(removed_path);
   for (const std::string& name : disk.list_directory(directory)) {
-    if (name != replaced_directory_name) remove_atomically(directory / name);
+    if (name != replaced_directory.filename()) remove_atomically(directory / name);
   }
-  if (const Path replaced_directory = directory / replaced_directory_name; disk.exists(replaced_directory)) {
+  if (disk.exists(replaced_directory)) {
     for (const std::string& name : disk.list_directory(replaced_directory)) {
       const bool is_replaced = disk.exists(output_directory / name);
       if (!is_replaced) disk.rename(replaced_directory / name, output_directory / name);

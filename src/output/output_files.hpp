@@ -9,6 +9,9 @@
 
 namespace reprise::output {
 
+/// Of a staging directory in a command of `main`. The file layer renames no directory to or from a hidden name.
+inline constexpr std::string_view visible_staging_prefix = ".staging-";
+
 /// Returns the absolute path at which `final_path` is published. Throws Error if that would destroy a special file, or
 /// a directory that is no Zarr store.
 Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_directory);

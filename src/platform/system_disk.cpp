@@ -256,7 +256,9 @@ class SystemDisk : public Disk {
 
 class UnpinnedSystemDisk final : public SystemDisk {
  public:
-  std::shared_ptr<const Path> pin_directory(const Path& directory) override { return std::make_shared<Path>(directory); }
+  std::shared_ptr<const Path> pin_directory(const Path& directory) override {
+    return std::make_shared<Path>(directory);
+  }
 };
 
 }  // namespace

@@ -113,7 +113,7 @@ struct AppendClosure {
   std::shared_ptr<detail::StagedConstants::Chunks> constants{};  ///< Null if the record has none.
   bool has_omitted_tiles = false;                                ///< In a constant.
   bool has_markers = false;                                      ///< In any array.
-  std::map<std::string, std::string> cell_masks{};               ///< By array: its zarr::omitted_tiles_attribute.
+  std::map<std::string, std::string> cell_masks{};               ///< By array: its history::omitted_tiles_attribute.
   std::string time_units{};                                      ///< Set if they need another spelling.
 };
 
@@ -193,7 +193,7 @@ std::string adapt_metadata(const AppendClosure& closure, const std::string& meta
   if (!closure.time_units.empty())
     documents[fmt::format("{}/.zattrs", history::time_name)]["units"] = closure.time_units;
   for (const auto& [name, mask] : closure.cell_masks)
-    documents[name + "/.zattrs"][zarr::omitted_tiles_attribute] = mask;
+    documents[name + "/.zattrs"][history::omitted_tiles_attribute] = mask;
   return history::format_document(consolidated);
 }
 

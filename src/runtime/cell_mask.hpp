@@ -22,7 +22,7 @@ struct CellMask {
   /// `fill_value` is empty for zeros.
   static CellMask create_for_grid(const GhostLayout& grid, std::string fill_value = "");
 
-  /// The value of zarr::omitted_tiles_attribute: JSON, with the lengths of the runs of kept and of omitted tiles.
+  /// The value of history::omitted_tiles_attribute: JSON, with the lengths of the runs of kept and of omitted tiles.
   [[nodiscard]] std::string format_attribute(std::size_t element_size) const;
   /// Returns nothing if the mask is one of other elements. Throws Error unless `text` is a result of
   /// format_attribute().

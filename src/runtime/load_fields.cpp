@@ -495,9 +495,9 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
 std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool has_masked_grid) {
   const zarr::Array& array = matched.array;
   if (array.record ? !has_masked_grid : array.is_foreign || matched.unpacking) return std::nullopt;
-  const std::string text = history::select_omitted_tiles(array.get_text_attribute(zarr::omitted_tiles_attribute),
-                                                         array.get_text_attribute(zarr::later_omitted_tiles_attribute),
-                                                         array.record ? array.record->index : 0);
+  const std::string text = history::select_omitted_tiles(
+      array.get_text_attribute(history::omitted_tiles_attribute),
+      array.get_text_attribute(history::later_omitted_tiles_attribute), array.record ? array.record->index : 0);
   if (text.empty()) return std::nullopt;
   auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count);
   if (!mask || !array.record) return mask;

@@ -11,12 +11,12 @@
 #include <iostream>
 #include <mutex>
 
-#include "identity/audit/pin_variable.hpp"
-#include "files/server_link.hpp"
 #include "execution/task_threads.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
 #include "files/agent_socket.hpp"
+#include "files/server_link.hpp"
+#include "identity/audit/pin_variable.hpp"
 #include "network/transport_factory.hpp"
 #include "output/local_outputs.hpp"
 #include "platform/cpu_quota.hpp"
@@ -93,6 +93,7 @@ NodeContext create_process_context() {
     }
     return context;
   }
+  files::detach_runtime();
   NodeContext context;
   limit_task_threads();
   // Without an agent, nothing sees a call that changes what a task reads, and nothing could restart the program.

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "checkpoint/format.hpp"
+#include "history/store_documents.hpp"
 #include "runtime/cell_mask.hpp"
 #include "runtime/store_layout.hpp"
 #include "runtime/time_means.hpp"
@@ -80,7 +81,7 @@ std::string encode_untyped_arguments(const detail::Frontend& frontend, const std
   return storage::encode(arguments);
 }
 
-/// The metadata of `store` with zarr::omitted_tiles_attribute, or none if no field has omitted tiles.
+/// The metadata of `store` with history::omitted_tiles_attribute, or none if no field has omitted tiles.
 zarr::MetadataFiles format_masked_metadata(const detail::Frontend& frontend, const std::vector<NamedField>& fields,
                                            zarr::Store store, bool should_convert_fill_values) {
   bool has_mask = false;
@@ -89,7 +90,7 @@ zarr::MetadataFiles format_masked_metadata(const detail::Frontend& frontend, con
     const std::string mask = encode_cell_mask(frontend, fields[index].field, array);
     if (mask.empty()) continue;
     has_mask = true;
-    array.attributes[zarr::omitted_tiles_attribute] =
+    array.attributes[history::omitted_tiles_attribute] =
         storage::decode<storage::CellMask>(mask).format_attribute(array.get_scalar_size() * array.component_count);
   }
   return has_mask ? zarr::format_metadata(store, should_convert_fill_values) : zarr::MetadataFiles();

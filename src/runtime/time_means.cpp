@@ -20,7 +20,7 @@ constexpr std::uint32_t compute_order_key(double value) {
 }
 
 /// Their order is part of the format of SampleExtremes.
-constexpr std::array conventional_fill_values{-99.0F, -999.0F, -9999.0F, -99999.0F, 999.0F,  9999.0F, 99999.0F,
+constexpr std::array conventional_fill_values{-99.0F, -999.0F, -9999.0F, -99999.0F, 999.0F,    9999.0F, 99999.0F,
                                               -99.9F, -999.9F, -9999.9F, -32767.0F, -32768.0F, 32767.0F};
 // The bit fields of a SampleExtremes::inverted_minimum that has fill values. A conversion to single precision never
 // gives a signaling NaN, and the tag exceeds the inverted key of each number.
@@ -55,9 +55,7 @@ std::uint32_t find_fill_bit(std::uint32_t key) {
 }
 
 /// The tag alone is the key of minus infinity.
-bool has_fill_bits(std::uint32_t inverted_minimum) {
-  return inverted_minimum - (fill_tag + 1) < ~fill_tag_mask;
-}
+bool has_fill_bits(std::uint32_t inverted_minimum) { return inverted_minimum - (fill_tag + 1) < ~fill_tag_mask; }
 
 /// Returns the sign and the exponent of the inverted key of the minimum.
 std::uint32_t get_minimum_exponent(std::uint32_t inverted_minimum) {

@@ -24,9 +24,6 @@ inline constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
 /// Stores of Reprise 0.4.0 and earlier have neither.
 inline constexpr const char* element_type_attribute = "reprise_element_type";
 inline constexpr const char* member_names_attribute = "reprise_member_names";
-inline constexpr const char* omitted_tiles_attribute = "reprise_omitted_tiles";
-/// Of a history whose records differ in those: JSON, with pairs of a first index and that attribute.
-inline constexpr const char* later_omitted_tiles_attribute = "reprise_later_omitted_tiles";
 /// The entry of MetadataFiles that selects all conventions of xarray. The wait logs of Reprise 0.4.0 lack it, and
 /// their loads must be replayed with the same launches.
 inline constexpr const char* all_conventions_key = "replaces-nan";

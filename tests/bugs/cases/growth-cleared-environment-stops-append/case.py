@@ -1,4 +1,4 @@
-"""Bug: `append_fields` and `save_fields` stop with "Invalid cross-device link" if the runtime lacks the run's variables.
+"""Bug: `append_fields` and `save_fields` stop with "Invalid cross-device link" without the run's variables.
 
 Trigger: the program clears its environment before it creates the runtime, and must still run on both nodes; or it is a
 command of `main` with a runtime of its own. The control keeps the variables.
@@ -39,7 +39,7 @@ def check_stores(scenario: Scenario) -> Verdict:
         if run.status != 0 or files != read_tree(reference):
             difference = describe_difference(read_tree(reference), files)
             return False, f"the stores of the reference under '{mode}'", f"{run.describe_result()}, {difference}"
-        if not scenario.query_status(directory / "run").get("last_acknowledged_position"):
+        if not list(directory.glob("run/node-*/**/*.pack")):
             return False, f"a checkpoint under '{mode}'", "none"
     return True, "the stores of the reference", "those"
 
