@@ -116,7 +116,7 @@ void RunRecorder::handle(const cluster::RunStatus& status) {
   if (outcome_ && outcome_->epoch != 0 && status.epoch > outcome_->epoch) outcome_.reset();
   if (status.epoch >= status_.epoch && !outcome_) status_ = status;
   // A running epoch may have resumed from an older checkpoint. Another agent's outcome may overtake the last status.
-  if (status_.state != "running" || (outcome_ && status.epoch >= status_.epoch))
+  if (status_.state != "running" || status_.is_restoring || (outcome_ && status.epoch >= status_.epoch))
     status_.last_acknowledged_position = position;
   if (is_launcher_ && status_.has_own_checkpoint) record_membership();
   write_status();

@@ -103,7 +103,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_mac
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
                                    removed_nodes, leaving_nodes, drained_nodes, unfit_nodes, is_membership_settled,
-                                   has_own_checkpoint, run_ids)
+                                   has_own_checkpoint, run_ids, is_restoring)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExpectedCheckpoint, epoch, task_count, omitted_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, expected_checkpoint, may_start_over, id, nodes, added_nodes,

@@ -600,6 +600,7 @@ RunStatus EpochMember::create_status() const {
   status.run_ids = state_.history.overwritten_run_ids;
   status.run_ids.insert(status.run_ids.begin(), state_.history.run_id);
   status.has_own_checkpoint = get_acknowledged_sequence() > 1;
+  status.is_restoring = state_.checkpoint && get_acknowledged_sequence() == 0;
   status.active_nodes = get_node_ids(start_.active_nodes);
   status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;

@@ -51,6 +51,9 @@ struct RunStatus {
   bool is_membership_settled = false;           ///< The membership is committed, and all members that stay have a vote.
   bool has_own_checkpoint = false;              ///< The epoch has committed one, so its members hold the copies.
   std::vector<std::string> run_ids{};           ///< Of the run, and then of those that it has overwritten.
+  /// The epoch has not acknowledged its first checkpoint again. No disk records an acknowledgement, so until then
+  /// `last_acknowledged_position` may be that of the checkpoint before.
+  bool is_restoring = false;
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -189,7 +189,7 @@ def clear_directory(directory: Path) -> None:
 
 def check_sequences(scenario: Scenario) -> Verdict:
     os.environ["REPRISE_DIRECT_PATHS"] = str(scenario.create_directory("faults"))
-    model = scenario.build_program("model.cpp")
+    model = scenario.build_program("periodic_history_model.cpp")
     network = Network(MACHINE_COUNT)
     selection = os.environ.get("HISTORY_SEEDS")
     seeds = list(range(*map(int, selection.split(":")))) if selection else DEFAULT_SEEDS

@@ -1,4 +1,4 @@
-// Usage: model FIRST_STEP LAST_STEP RATE FEATURES FAULT_DIRECTORY
+// Usage: periodic_history_model FIRST_STEP LAST_STEP RATE FEATURES FAULT_DIRECTORY
 // Appends a record after every third step and after the last one. RATE applies from the job's sixth step on, after the
 // checkpoint "spin-up". The letters of FEATURES select:
 //
