@@ -11,3 +11,8 @@ Case: core-file-change-after-wait-restarts. Found by a model in a flaky test; se
 **Cost.** A wait includes that scatter. The tasks of a compiled fragment retire together, and are not covered.
 
 **Test.** The case.
+
+## After `load_fields`
+
+Case: core-store-change-after-load-restarts. The restart remained on several nodes, if the program changed the store without reading the field first.
+A reader counts as unfinished while any earlier operation of its node is pending, such as the receipt of another node's piece. `load_fields` now returns when its node is drained, as it is when the call begins.

@@ -635,6 +635,8 @@ Attributes load_arrays(Runtime& runtime, detail::Frontend& frontend, std::string
   for (ArrayLoad& load : loads) load.finish_load();
   loads.clear();
   std::move(end_read).Invoke();
+  // A reader counts as unfinished while an earlier transfer is pending, and a change of its file then restarts the run.
+  frontend.call_backend([](Backend& backend) { backend.wait_for_outputs(Duration::zero(), true); });
   frontend.call_backend([](Backend& backend) { return backend.request_checkpoint({}, true); });
   frontend.has_loaded_store = true;
   return store.attributes;

@@ -1,7 +1,6 @@
 """Stores that pass between the module, zarr and xarray."""
 
 import json
-import os
 import tempfile
 import unittest
 from fractions import Fraction
@@ -18,13 +17,9 @@ DTYPES = "? i1 u1 i2 u2 i4 u4 i8 u8 f2 f4 f8 c8 c16".split()
 
 class StoreTest(unittest.TestCase):
     def setUp(self):
-        # A change of a file whose reader has not quite finished restarts the program, which must repeat its paths.
-        if "HAS_SEVERAL_WORKERS" in os.environ:
-            self.path = Path("state.zarr").absolute()
-        else:
-            directory = tempfile.TemporaryDirectory()
-            self.addCleanup(directory.cleanup)
-            self.path = Path(directory.name, "state.zarr")
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.path = Path(directory.name, "state.zarr")
         self.runtime = reprise.Runtime()
         self.addCleanup(self.runtime.finish)
         self.tiles = self.runtime.create_partition(4, 2)
