@@ -78,7 +78,8 @@ void OutputHistory::record_launch(const std::string& path, OverlayEntry& previou
 }
 
 void OutputHistory::record_mode(const FileState& file, mode_t mode, std::uint64_t position) {
-  if (file.source != FileSource::output || file.kind != FileKind::regular) return;
+  // In a fast-forward, this machine may lack the file, and still become the writer.
+  if (file.source != FileSource::output || (file.exists() && file.kind != FileKind::regular)) return;
   OutputChange change = has_link(file.path) ? entries_.at(file.path).change : OutputChange{"", 0, file.path, position};
   change.new_mode = S_IFREG | mode;
   change.location.clear();
