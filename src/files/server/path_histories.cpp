@@ -147,6 +147,15 @@ bool PathHistories::is_of_other_branch(const std::string& path) {
   return hash->second == last->hash;
 }
 
+bool PathHistories::is_after_checkpoint(const std::string& path) {
+  const PathHistory history = read_history(path);
+  const std::optional<std::int64_t> time = read_identifying_time(history, path);
+  const Publication* publication = time ? history.find_publication(*time, true) : nullptr;
+  return (publication != nullptr && publication->position != max_position &&
+          publication->position >= view_.get_role().start_position) ||
+         is_of_other_branch(path);
+}
+
 std::optional<std::uint64_t> PathHistories::find_local_creation(const std::string& path) {
   const PathHistory history = read_history(path);
   const auto time = history.is_local_creation ? read_identifying_time(history, path) : std::nullopt;

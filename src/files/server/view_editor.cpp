@@ -546,11 +546,15 @@ void ViewEditor::install_version(const std::string& path) {
       kept->expiry_position + 1 == overlay_.get_entries().at(path).end_position) {
     return;
   }
-  // Without the journal and the copies, a machine has at most the latest output of each path.
+  // Without the journal and the copies, a machine has at most the latest output of each path. That may follow the
+  // checkpoint, if this epoch has gone back to an older one.
   bool is_available = source.exists();
   if (source.source == FileSource::output && !source.is_kept && !is_restored) {
-    for (std::string prefix = source.first_path; !prefix.empty(); prefix = get_parent_path(prefix))
-      is_available &= usages_.use_path(prefix).output.last_version <= source.version;
+    for (std::string prefix = source.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
+      const std::uint64_t last_version = usages_.use_path(prefix).output.last_version;
+      is_available &= last_version <= source.version && (last_version == 0 || source.version > role_.start_position ||
+                                                         !view_.get_histories().is_after_checkpoint(prefix));
+    }
   }
   if (is_available) {
     keep_version(view_, source, {.needs_content = true});
