@@ -35,6 +35,16 @@ reprise_add_command_test(Promises.HoldThroughLossesOfMachines ${drive_membership
 reprise_add_command_test(Promises.HoldThroughOutages ${drive_membership} --seed 46
                          --faults drain_machines crash_all_machines terminate_most_machines)
 
+set(drive_sequences ${python} ${CMAKE_CURRENT_SOURCE_DIR}/drive_sequences.py --build-directory ${PROJECT_BINARY_DIR}
+                    --faults-per-job 1)
+reprise_add_command_test(Promises.HoldThroughADrainInAnExtension ${drive_sequences} --seed 1 --jobs extension
+                         --faults degrade_link_briefly drain_coordinator --without history-renames)
+reprise_add_command_test(Promises.HoldThroughCollectionsAndAHotStart ${drive_sequences} --seed 2 --jobs hot_start
+                         --faults collect_during_stop drain_coordinator --without history-renames)
+reprise_add_command_test(Promises.HoldThroughJobsUnderTheLauncher ${drive_sequences} --mode launcher --seed 16
+                         --jobs extension branch hot_start
+                         --faults stop_and_resume resize_run kill_and_resume kill_agent)
+
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
 reprise_add_command_test(Promises.HoldForHotStarts ${compare_runs} -k hot_start)
 foreach(name OnSharedFiles OnSeparateDisks WithFormerCoordinators WithTheRunDirectoryElsewhere ForFortranFiles)

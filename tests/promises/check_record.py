@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the record of one finished run against each promise. Exits with status 1 if any is violated."""
+"""Checks the record of a run, or of a sequence of jobs, against each promise. Exits with 1 if any is violated."""
 
 import argparse
 import bisect
@@ -9,11 +9,11 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
 from feature_counts import FEATURES, count_features
-from model import SequentialModel
-from record import Log, Record, get_events, hash_content, list_inactive_times, read_record
+from file_checks import FileChecker
+from job import Job
+from record import Log, get_events, list_inactive_times, list_job_indices, read_record
 
 EXIT_STATUS_AFTER_SIGTERM = 143
 ISOLATION_MARGIN_SECONDS = 0.5  # For the delays of the printing process and of its observer.
@@ -23,26 +23,21 @@ STALE_STATUS_SECONDS = 3  # A starting agent shows the status of its predecessor
 class Checker:
     """Each check yields one message for each violation."""
 
-    def __init__(self, record: Record, clock_skew_seconds: float) -> None:
-        self.record = record
+    def __init__(self, job: Job, clock_skew_seconds: float) -> None:
+        self.job, self.record, self.model = job, job.record, job.model
         self.clock_skew_seconds = clock_skew_seconds
         # After a timeout the driver kills the run. check_progress reports that, and the others check what has happened.
-        self.has_ended = not any(get_events(record.drivers, "timeout"))
-        self.program: list[Any] = next((event for _, event in get_events(record.programs, "program")), [0, 0, []])
-        self.step_calls = {step: calls for _, (step, calls, _) in get_events(record.programs, "step")}
-        self.model = SequentialModel(*self.program[1:])
-        while len(self.model.step_values) in self.step_calls:
-            self.model.run_step(self.step_calls[len(self.model.step_values)])
+        self.has_ended = not job.is_abandoned and not any(get_events(self.record.drivers, "timeout"))
 
     def check_stream(self) -> Iterator[str]:
-        step_counts = {count for _, (count,) in get_events(self.record.programs, "step_count")} or {self.program[0]}
-        if self.has_ended and (not self.step_calls or {len(self.model.step_values)} != step_counts):
-            yield f"no process recorded step {len(self.model.step_values)}"
-        for log, program in get_events(self.record.programs, "program"):
-            if program != self.program:
-                yield f"{log.path}: the options or the launch table differ from those of another process"
+        # The calls after the last step are recorded as one more step.
+        if self.has_ended and {self.model.step - 1} != self.job.step_counts:
+            yield f"no process recorded step {self.model.step}"
+        for name, expected in (("program", self.job.program), ("lineage", self.job.lineage)):
+            yield from (f"{log.path}: the options or the launch table differ from those of another process"
+                        for log, event in get_events(self.record.programs, name) if event != expected)
         for log, (step, calls, _) in get_events(self.record.programs, "step"):
-            if calls != self.step_calls[step]:
+            if calls != self.job.step_calls[step]:
                 yield f"{log.path}: the calls of step {step} differ from those of another process"
 
     def check_task_inputs(self) -> Iterator[str]:
@@ -53,8 +48,7 @@ class Checker:
 
     def check_program_values(self) -> Iterator[str]:
         for log, (step, _, values) in get_events(self.record.programs, "step"):
-            expected = self.model.step_values[step:step + 1]
-            if [values] != expected:
+            if values != self.model.step_values.get(step):
                 yield f"{log.path}: step {step} received {values[:8]}, which differs from sequential execution"
 
     def check_task_counts(self) -> Iterator[str]:
@@ -66,7 +60,14 @@ class Checker:
                         for position, count in counts.items() if count > 1)
         if self.record.is_complete and self.has_ended:
             yield from (f"task {position} never ran" for position, digest in enumerate(self.model.task_digests)
-                        if digest is not None and position not in positions)
+                        if digest is not None and position >= self.job.first_new_position and position not in positions)
+
+    def check_continuation(self) -> Iterator[str]:
+        """A branch starts at its checkpoint, and an extension no earlier than the last requested one."""
+        yield from (f"{log.path}: the {self.job.kind} ran task {position}, although it has a checkpoint at "
+                    f"{self.job.first_allowed_position}"
+                    for log, (position, _, _) in get_events(self.record.programs, "task")
+                    if position < self.job.first_allowed_position)
 
     def list_acknowledgements(self) -> list[tuple[Log, float, int]]:
         """Returns the witness, the time and the position of each observed acknowledgement."""
@@ -179,36 +180,6 @@ class Checker:
         yield from (f"timeout at {time:.1f}: {description}"
                     for _, (time, description) in get_events(self.record.drivers, "timeout"))
 
-    def check_output_files(self) -> Iterator[str]:
-        versions = {path: [hash_content(content.encode()) for content in contents]
-                    for path, contents in self.model.output_versions.items()}
-        observations = [(log.path, path, content_hash)
-                        for log, (path, content_hash) in get_events(self.record.commands, "file")]
-        observations += [(directory, path, content_hash) for directory, files in self.record.final_outputs.items()
-                         for path, content_hash in files.items()]
-        for source, path, content_hash in observations:
-            if content_hash not in versions.get(path, []):
-                yield f"{source}: {path} held content that no task of the sequential execution writes"
-        last_versions = {path: hashes[-1] for path, hashes in versions.items()}
-        if self.has_ended and last_versions not in self.record.final_outputs.values():
-            yield f"no directory holds the last version of all {len(versions)} output files"
-
-    def check_history(self) -> Iterator[str]:
-        expected = dict(enumerate(self.model.history_hashes))
-        observations = [(log.path, dict(hashes)) for log, (_, hashes) in get_events(self.record.commands, "history")]
-        for source, hashes in [*observations, *self.record.final_histories.items()]:
-            yield from (f"{source}: record {index} of the history was {record_hash}, expected {expected.get(index)}"
-                        for index, record_hash in hashes.items() if record_hash != expected.get(index))
-        if self.has_ended and expected and expected not in self.record.final_histories.values():
-            yield f"no directory holds all {len(expected)} records of the history"
-
-    def check_series(self) -> Iterator[str]:
-        expected = "".join(self.model.series_lines)
-        yield from (f"{directory}: series.txt is no prefix of the sequential one"
-                    for directory, content in self.record.final_series.items() if not expected.startswith(content))
-        if self.has_ended and expected and expected not in self.record.final_series.values():
-            yield f"no directory holds all {len(self.model.series_lines)} lines of series.txt"
-
     def list_unrecorded_batches(self) -> set[tuple[float, Path]]:
         """Returns the time and the log of at most one batch of lines for each isolation of a printing node."""
         print_times: dict[str, list[float]] = {}
@@ -239,9 +210,13 @@ class Checker:
                     yield f"{log.path}: line {line!r} is repeated or out of order"
                 previous_index = line_indices[line]
                 printers[previous_index].append((time, log))
+        # A branch or an extension prints the lines from its checkpoint on.
+        first_index = min([self.job.first_new_line, *(index for index in printers if printers[index])])
         for index, appearances in printers.items():
             line = self.model.printed_lines[index]
-            if not appearances and self.record.is_complete and self.has_ended:
+            if appearances and self.model.line_positions[index] < self.job.first_allowed_position:
+                yield f"line {line!r} appeared again, although it precedes the checkpoint of the {self.job.kind}"
+            if not appearances and index >= first_index and self.record.is_complete and self.has_ended:
                 yield f"line {line!r} never appeared"
             # Only the death or the isolation of the printing process may repeat a line.
             appearances = [(time, log) for time, log in appearances if (time, log.path) not in unrecorded_batches]
@@ -260,17 +235,19 @@ class Checker:
             yield "no program finished"
 
     def check_replay(self) -> Iterator[str]:
-        if not any(replayed and mismatches for _, (replayed, mismatches) in get_events(self.record.programs,
-                                                                                       "statistics")):
+        statistics = [event for _, event in get_events(self.record.programs, "statistics")]
+        if not self.job.is_abandoned and not any(replayed and mismatches for replayed, mismatches in statistics):
             yield "no process reported both replayed tasks and mismatches, so the record says nothing about tracing"
 
     def find_violations(self) -> dict[str, list[str]]:
         """Returns the first violations of each check."""
+        files = FileChecker(self.job, self.has_ended, self.list_acknowledgements())
         checks: list[Callable[[], Iterator[str]]] = [
             self.check_stream, self.check_task_inputs, self.check_program_values, self.check_task_counts,
             self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_epochs,
             self.check_minorities, self.check_planned_changes, self.check_survivable_losses, self.check_progress,
-            self.check_kept_checkpoint, self.check_output_files, self.check_history, self.check_series,
+            self.check_kept_checkpoint, self.check_continuation, files.check_output_files, files.check_history,
+            files.check_series, files.check_collections,
             self.check_shown_positions, self.check_standard_output, self.check_exit_statuses, self.check_replay]
         return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
 
@@ -284,8 +261,8 @@ class Checker:
             "epochs": max((event[1] for _, event in get_events(commands, "status")), default=0),
             "acknowledged positions": len({event[2] for _, event in get_events(commands, "status")} - {0}
                                           | {event[1] for _, event in get_events(programs, "acknowledgement")}),
-            "output files": len(self.model.output_versions),
-            "history records": len(self.model.history_hashes),
+            "output files": len(self.model.files.output_versions),
+            "history records": sum(map(len, self.model.files.histories.values())),
             "history observations": sum(len(log.events["history"]) for log in commands),
             "lines expected": len(self.model.printed_lines),
             "lines seen": sum(len(log.events["line"]) for log in commands),
@@ -293,9 +270,9 @@ class Checker:
         return ", ".join(f"{count} {name}" for name, count in counts.items())
 
 
-def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0,
-                      required_features: Sequence[str] = (), omitted_checks: Sequence[str] = ()) -> bool:
-    checker = Checker(read_record(directories, has_lost_records), clock_skew_seconds)
+def check_job(job: Job, clock_skew_seconds: float, required_features: Sequence[str],
+              omitted_checks: Sequence[str]) -> bool:
+    checker = Checker(job, clock_skew_seconds)
     violations = {name: messages for name, messages in checker.find_violations().items() if name not in omitted_checks}
     feature_counts = count_features(checker.record, checker.model)
     violations["required features"] = [f"the record has no {name}" for name in required_features
@@ -307,6 +284,24 @@ def check_directories(directories: list[Path], has_lost_records: bool = False, c
     return not any(violations.values())
 
 
+def read_jobs(directories: list[Path], has_lost_records: bool) -> dict[int, Job]:
+    jobs: dict[int, Job] = {}
+    previous = None
+    for index in list_job_indices(directories):
+        jobs[index] = previous = Job(read_record(directories, has_lost_records, index), previous)
+    return jobs
+
+
+def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0,
+                      required_features: Sequence[str] = (), omitted_checks: Sequence[str] = ()) -> bool:
+    results = []
+    for index, job in read_jobs(directories, has_lost_records).items():
+        if index != 0:
+            print(f"job {index}: {job.kind} at step {job.first_new_step}{', abandoned' if job.is_abandoned else ''}")
+        results.append(check_job(job, clock_skew_seconds, required_features, omitted_checks))
+    return all(results)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+", type=Path, help="the record directory of each node")
@@ -315,7 +310,7 @@ def main() -> int:
     parser.add_argument("--clock-skew", type=float, default=0.25,
                         help="the largest difference between two machines' clocks, in seconds (default: 0.25)")
     parser.add_argument("--require", action="append", choices=FEATURES, default=[],
-                        help="fail if the record has none of these; may be repeated")
+                        help="fail if a job has none of these; may be repeated")
     options = parser.parse_args()
     return 0 if check_directories(options.directories, options.lost_records, options.clock_skew, options.require) else 1
 

@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from check_record import Checker
+from check_record import Checker, read_jobs
 from deployment import STALL_TIMEOUT_SECONDS, Deployment, send_signal
 from feature_counts import count_features
 from forcing import interpolate_forcing, write_forcing
+from job import Job
 from observe_command import Observer
 from record import read_record
 
@@ -25,6 +26,25 @@ class CheckerTest(unittest.TestCase):
     build_directory: Path
     original: Path
 
+    def setUp(self) -> None:
+        self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"
+        shutil.copytree(self.original, self.record)
+
+    def replace_events(self, pattern: str, replace: Callable[[Event], list[Event]]) -> None:
+        for path in self.record.glob(pattern):
+            events = [result for line in path.read_text().splitlines() for result in replace(json.loads(line))]
+            path.write_text("".join(json.dumps(event) + "\n" for event in events))
+
+    def replace_last_event(self, path: Path, name: str, replace: Callable[[Event], list[Event]]) -> None:
+        target = [event for event in map(json.loads, path.read_text().splitlines()) if event[0] == name][-1]
+        self.replace_events(path.name, lambda event: replace(event) if event == target else [event])
+
+    def append_events(self, path: Path, *events: Event) -> None:
+        with path.open("a") as file:
+            file.writelines(json.dumps(event) + "\n" for event in events)
+
+
+class RunCheckerTest(CheckerTest):
     @classmethod
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
@@ -39,27 +59,13 @@ class CheckerTest(unittest.TestCase):
         cls.original = deployment.record_directories[0]
 
     def setUp(self) -> None:
-        self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"
-        shutil.copytree(self.original, self.record)
+        super().setUp()
         self.last_program = max(self.record.glob("program-*.jsonl"))
         self.command = max(self.record.glob("command-*.jsonl"))
 
     def list_failed_checks(self, *extra_directories: Path) -> set[str]:
-        checker = Checker(read_record([self.record, *extra_directories], has_lost_records=False), 0)
+        checker = Checker(Job(read_record([self.record, *extra_directories], has_lost_records=False)), 0)
         return {name for name, violations in checker.find_violations().items() if violations}
-
-    def replace_events(self, pattern: str, replace: Callable[[Event], list[Event]]) -> None:
-        for path in self.record.glob(pattern):
-            events = [result for line in path.read_text().splitlines() for result in replace(json.loads(line))]
-            path.write_text("".join(json.dumps(event) + "\n" for event in events))
-
-    def replace_last_event(self, path: Path, name: str, replace: Callable[[Event], list[Event]]) -> None:
-        target = [event for event in map(json.loads, path.read_text().splitlines()) if event[0] == name][-1]
-        self.replace_events(path.name, lambda event: replace(event) if event == target else [event])
-
-    def append_events(self, path: Path, *events: Event) -> None:
-        with path.open("a") as file:
-            file.writelines(json.dumps(event) + "\n" for event in events)
 
     def append_driver_event(self, *event: Any) -> None:
         self.append_events(self.record / "driver-0.jsonl", list(event))
@@ -131,7 +137,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), {"check_task_times"})
 
     def test_accepts_a_late_task_only_if_a_demotion_follows(self) -> None:
-        digests = Checker(read_record([self.record], False), 0).model.task_digests
+        digests = Checker(Job(read_record([self.record], False)), 0).model.task_digests
         position = max(position for position, digest in enumerate(digests) if digest is not None)
         self.append_events(self.record / "program-0-1.jsonl", ["start", 0], ["task", 0, digests[0], 3e9],
                            ["acknowledgement", 5e9, 10**9], ["task", position, digests[position], 4e9])
@@ -144,7 +150,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), set())
 
     def test_rejects_a_task_that_runs_despite_its_predicate(self) -> None:
-        position = Checker(read_record([self.record], False), 0).model.skipped_positions[0]
+        position = Checker(Job(read_record([self.record], False)), 0).model.skipped_positions[0]
         self.append_events(min(self.record.glob("program-*.jsonl")), ["task", position, 0, 0])
         self.assertEqual(self.list_failed_checks(), {"check_task_inputs"})
 
@@ -156,7 +162,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})
 
     def test_counts_no_migration_for_a_recovery_with_static_placement(self) -> None:
-        checker = Checker(read_record([self.record], False), 0)
+        checker = Checker(Job(read_record([self.record], False)), 0)
         self.assertEqual(count_features(checker.record, checker.model)["migrations"], 0)
 
     def test_rejects_a_reported_position_before_the_acknowledgement(self) -> None:
@@ -187,7 +193,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})
 
     def test_rejects_an_older_version_of_an_output_file(self) -> None:
-        versions = Checker(read_record([self.record], False), 0).model.output_versions["outputs/latest"]
+        versions = Checker(Job(read_record([self.record], False)), 0).model.files.output_versions["outputs/latest"]
         (self.record / "outputs/latest").write_text(versions[-2])
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})
 
@@ -254,7 +260,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), {"check_minorities"})
 
     def test_rejects_work_that_a_planned_change_repeats(self) -> None:
-        digest = Checker(read_record([self.record], False), 0).model.task_digests[0]
+        digest = Checker(Job(read_record([self.record], False)), 0).model.task_digests[0]
         self.append_driver_event("planned_change", 2e9, 3e9, "drain")
         self.append_events(self.record / "program-0-1.jsonl", ["start", 0], ["task", 0, digest, 2.1e9])
         self.assertEqual(self.list_failed_checks(), set())
@@ -268,7 +274,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(self.list_failed_checks(), {"check_survivable_losses"})
 
     def test_rejects_a_kept_checkpoint_with_a_wrong_bit(self) -> None:
-        fields = Checker(read_record([self.record], False), 0).model.first_checkpoint_fields
+        fields = Checker(Job(read_record([self.record], False)), 0).model.first_checkpoint_fields
         self.append_driver_event("export", fields)
         self.assertEqual(self.list_failed_checks(), set())
         fields[3][-1] ^= 1
@@ -324,6 +330,108 @@ class CheckerTest(unittest.TestCase):
         self.replace_events("program-*.jsonl",
                             lambda event: [["statistics", 0, 0] if event[0] == "statistics" else event])
         self.assertEqual(self.list_failed_checks(), {"check_replay"})
+
+
+class SequenceCheckerTest(CheckerTest):
+    """The jobs 1 to 4 are a start, an extension, a branch and a hot start."""
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1"], [])
+        cls.addClassCleanup(deployment.kill_commands, [0])
+        for run_options, recorder_options in [
+                ("", "--steps 70 --history-path history-1.zarr --last-checkpoint"),
+                ("--resume", "--steps 150 --history-path history-1.zarr"),
+                ("--resume-from first", "--steps 110 --history-path history-3.zarr --branch 3"),
+                ("--overwrite", "--steps 200 --history-path history-3.zarr --first-step 110 "
+                                "--spin-up-history-path history-3.zarr")]:
+            deployment.job_index += 1
+            deployment.recorder_options = (f"{recorder_options} --tiles 4 --task-us 0 --grid --history --series "
+                                           "--named-checkpoint --save-state --output-changes --history-renames").split()
+            deployment.start_all_commands(*run_options.split())
+            deployment.observers[0].wait(STALL_TIMEOUT_SECONDS)
+        cls.original = deployment.record_directories[0]
+
+    def list_failed_checks(self) -> set[tuple[int, str]]:
+        return {(index, name) for index, job in read_jobs([self.record], False).items()
+                for name, violations in Checker(job, 0).find_violations().items() if violations}
+
+    def get_log(self, kind: str, job_index: int) -> Path:
+        return max(self.record.glob(f"{kind}-*-job{job_index}-*.jsonl"))
+
+    def read_files(self, job_index: int) -> Any:
+        return read_record([self.record], False, job_index).commands[0].events["files"][0][0]
+
+    def replace_files(self, job_index: int, files: Any) -> None:
+        self.replace_last_event(self.get_log("command", job_index), "files", lambda event: [["files", files]])
+
+    def test_accepts_the_original(self) -> None:
+        self.assertEqual(self.list_failed_checks(), set())
+        self.assertEqual([job.kind for job in read_jobs([self.record], False).values()],
+                         ["start", "extension", "branch", "hot start"])
+
+    def test_rejects_a_task_before_the_checkpoint_of_an_extension_or_a_branch(self) -> None:
+        digest = read_jobs([self.record], False)[1].model.task_digests[0]
+        for job_index in (2, 3):
+            self.append_events(self.record / f"program-0-job{job_index}-1.jsonl", ["start", 0], ["task", 0, digest, 0])
+        self.assertEqual(self.list_failed_checks(), {(2, "check_continuation"), (3, "check_continuation")})
+
+    def test_rejects_a_task_that_a_branch_drops(self) -> None:
+        position = read_jobs([self.record], False)[3].first_new_position
+        self.replace_events("program-*-job3-*.jsonl", lambda event: [] if event[:2] == ["task", position] else [event])
+        self.assertEqual(self.list_failed_checks(), {(3, "check_task_counts")})
+
+    def test_rejects_a_hot_start_from_another_state(self) -> None:
+        def append_write(event: Event) -> list[Event]:
+            return [[*event[:2], [["write", 0, 0, [1.0] * 24], *event[2]], event[3]]
+                    if event[:2] == ["step", 110] else event]
+
+        self.replace_events("program-*-job3-*.jsonl", append_write)
+        self.assertIn((4, "check_task_inputs"), self.list_failed_checks())
+
+    def test_rejects_a_line_that_an_extension_omits_or_repeats(self) -> None:
+        line = read_jobs([self.record], False)[1].model.printed_lines[-2]
+        self.replace_events("command-*-job3-*.jsonl",
+                            lambda event: [] if event[0] == "line" and event[2].startswith("step 19 ") else [event])
+        path = self.get_log("command", 2)
+        path.write_text(json.dumps(["line", 0, line]) + "\n" + path.read_text())
+        self.assertEqual(self.list_failed_checks(), {(2, "check_standard_output"), (3, "check_standard_output")})
+
+    def test_rejects_an_output_of_another_branch(self) -> None:
+        files = self.read_files(3)
+        files["outputs"]["outputs/previous"] = self.read_files(2)["outputs"]["outputs/previous"]
+        self.replace_files(3, files)
+        self.assertEqual(self.list_failed_checks(), {(3, "check_output_files")})
+
+    def test_rejects_an_output_under_its_name_before_a_rename(self) -> None:
+        files = self.read_files(2)
+        files["outputs"]["outputs/step-75"] = files["outputs"]["outputs/renamed-75"]
+        self.replace_files(2, files)
+        self.assertEqual(self.list_failed_checks(), {(2, "check_output_files")})
+
+    def test_rejects_a_lost_mode(self) -> None:
+        files = self.read_files(2)
+        files["modes"]["outputs/step-113"] = 0o644
+        self.replace_files(2, files)
+        self.assertEqual(self.list_failed_checks(), {(2, "check_output_files")})
+
+    def test_rejects_a_renamed_history_without_the_records_before_the_hot_start(self) -> None:
+        files = self.read_files(4)
+        del files["histories"]["history-3-to-139.zarr"][:13]
+        self.replace_files(4, files)
+        self.assertEqual(self.list_failed_checks(), {(4, "check_history")})
+
+    def test_rejects_an_incomplete_collection(self) -> None:
+        """The run's own directory is complete. A collection during the run needs only the files before a checkpoint."""
+        collection = self.record / "collect-0-job2-1.jsonl"
+        for start_time, missing_path, is_accepted in [(2e9, "", True), (2e9, "outputs/step-113", False),
+                                                      (0, "outputs/step-113", True)]:
+            files = self.read_files(2)
+            files["outputs"].pop(missing_path, None)
+            collection.unlink(missing_ok=True)
+            self.append_events(collection, ["destination", start_time], ["files", files], ["exit", 2e9, 0])
+            self.assertEqual(self.list_failed_checks(), set() if is_accepted else {(2, "check_collections")})
 
 
 if __name__ == "__main__":

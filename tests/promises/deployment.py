@@ -7,12 +7,14 @@ import secrets
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 STALL_TIMEOUT_SECONDS = 180
+OBSERVER_PATH = str(Path(__file__).with_name("observe_command.py"))
 # The script prints a line that the checker does not expect if it continues after an unfinished recorder.
 WRAPPER_SCRIPT = """set -o pipefail; "$@" | sed 's/^/x/' | cut -c 2- || echo "the script has seen the status $?" """
 
@@ -90,6 +92,40 @@ class BridgedNetwork:
         self.run_script(-1, " && ".join(f"ip link set master {'other' if machine in machines else 'main'} "
                                         f"dev port{machine}" for machine in range(len(self.hosts))))
 
+    @contextlib.contextmanager
+    def limit_rate(self, machine: int, rate: str) -> Iterator[None]:
+        devices = {machine: "eth0", -1: f"port{machine}"}
+        for namespace, device in devices.items():
+            self.run_script(namespace, f"tc qdisc add dev {device} root tbf rate {rate} burst 16kb latency 400ms")
+        yield
+        for namespace, device in devices.items():
+            self.run_script(namespace, f"tc qdisc delete dev {device} root")
+
+    @contextlib.contextmanager
+    def drop_packets(self, machine: int, condition: str) -> Iterator[None]:
+        """The machine drops the incoming packets that match the nftables `condition`."""
+        self.run_script(machine, "nft 'add table ip faults; add chain ip faults input { type filter hook input "
+                                 f"priority 0; }}; add rule ip faults input iifname eth0 {condition} drop'")
+        yield
+        self.run_script(machine, "nft delete table ip faults")
+
+    @contextlib.contextmanager
+    def flap_link(self, machine: int) -> Iterator[None]:
+        """The link is down for 1.4 s of every 2.4 s."""
+        is_over = threading.Event()
+
+        def toggle_link() -> None:
+            while not is_over.wait(1):
+                self.run_script(-1, f"ip link set port{machine} down; sleep 1.4; ip link set port{machine} up")
+
+        thread = threading.Thread(target=toggle_link)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            thread.join()
+
 
 class ProgramLog:
     """Follows the log of one process of the recorder."""
@@ -130,6 +166,7 @@ class Deployment:
         self.run_options = run_options
         self.recorder_options = recorder_options
         self.has_wrapper_script = False
+        self.job_index = 0
         self.record_directories = [directory / f"record-{index}" for index in range(node_count if network else 1)]
         self.observers: dict[int, subprocess.Popen[bytes]] = {}
         self.program_logs: dict[str, ProgramLog] = {}
@@ -151,7 +188,7 @@ class Deployment:
         record_directory = str(self.record_directories[index])
         script = ["bash", "-c", WRAPPER_SCRIPT, "bash"] if self.has_wrapper_script else []
         self.observers[index] = subprocess.Popen(
-            [*wrapper, sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")), record_directory,
+            [*wrapper, sys.executable, "-B", OBSERVER_PATH, f"--job={self.job_index}", record_directory,
              self.reprise, *command, *self.run_options, *options, "--run-directory", str(self.get_run_directory(index)),
              "--", *script, self.recorder, "--record-directory", record_directory, *self.recorder_options])
 

@@ -302,7 +302,12 @@ class Driver:
                 node["rank"] is not None for node in self.status["nodes"]), f"{node_count} active nodes")
 
     def drain_machines(self) -> None:
-        machines = self.choose_machines(self.random.randint(1, 3))[:len(self.members) - 3]
+        self.request_drain(self.choose_machines(self.random.randint(1, 3))[:len(self.members) - 3])
+
+    def drain_coordinator(self) -> None:
+        self.request_drain([self.coordinator])
+
+    def request_drain(self, machines: list[Machine]) -> None:
         if not machines:
             return
         with self.record_planned_change("drain_machines", machines):

@@ -20,9 +20,9 @@ inline double get_unix_time() {
 /// none.
 class EventLog {
  public:
-  explicit EventLog(const std::filesystem::path& directory) {
-    const auto path =
-        directory / ("program-" + std::to_string(get_unix_time()) + "-" + std::to_string(getpid()) + ".jsonl");
+  EventLog(const std::filesystem::path& directory, std::uint64_t job) {
+    const auto path = directory / ("program-" + std::to_string(get_unix_time()) + "-job" + std::to_string(job) + "-" +
+                                   std::to_string(getpid()) + ".jsonl");
     // Through the C library, only rank 0 would create a real file.
     descriptor_ = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
     if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());

@@ -13,9 +13,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_until
-from model import get_bits
-from record import read_array
+from deployment import OBSERVER_PATH, STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_until
+from driver_log import export_checkpoint
 
 # Every machine sees its own directory at the same path, with the record and the disk in it.
 MOUNT_SCRIPT = 'hostname "$1" && mount --bind "$2" "$3" && shift 3 && exec "$@"'
@@ -78,6 +77,9 @@ class MachinePool:
         self.secret_path.write_text(secrets.token_hex())
         self.run_options: list[str] = []
         self.recorder_options: list[str] = []
+        self.job_index = 0
+        self.initial_case = directory / "initial-case"  # The working directory of a new disk.
+        self.initial_case.mkdir()
         self.machines = [Machine(number, host, f"rack{number % domain_count}" if domain_count else "",
                                  directory / f"machine-{number}") for number, host in enumerate(self.network.hosts)]
         self.listed_machines = self.machines[:listed_count]
@@ -97,17 +99,21 @@ class MachinePool:
         return [*self.network.get_wrapper(machine.number), "unshare", "--mount", "--uts", "sh", "-c", MOUNT_SCRIPT,
                 "sh", f"machine{machine.number}", str(machine.directory), str(self.mount_point)]
 
+    def start_observer(self, machine: Machine, verb: str, *arguments: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [*self.get_wrapper(machine), sys.executable, "-B", OBSERVER_PATH, f"--job={self.job_index}",
+             "--working-directory", self.mount_point / "disk/case", "--worker-poll-seconds", "1",
+             self.mount_point / "record", self.reprise, verb, "--secret-file", self.secret_path,
+             "--run-directory", self.mount_point / "disk/run", *arguments])
+
     def start_node(self, machine: Machine, *options: str) -> None:
-        (machine.directory / "disk/case").mkdir(parents=True, exist_ok=True)
+        if not (machine.directory / "disk/case").exists():
+            shutil.copytree(self.initial_case, machine.directory / "disk/case")
         self.network.run_script(-1, f"ip link set port{machine.number} up")
-        record_directory = str(self.mount_point / "record")
         domain_options = ["--failure-domain", machine.domain] if machine.domain else []
-        machine.observer = subprocess.Popen(
-            [*self.get_wrapper(machine), sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")),
-             "--working-directory", str(self.mount_point / "disk/case"), "--worker-poll-seconds", "1", record_directory,
-             self.reprise, "node", *machine.host_options, *domain_options, *self.run_options, *options,
-             "--secret-file", str(self.secret_path), "--run-directory", str(self.mount_point / "disk/run"),
-             "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])
+        machine.observer = self.start_observer(
+            machine, "node", *machine.host_options, *domain_options, *self.run_options, *options, "--", self.recorder,
+            "--record-directory", str(self.mount_point / "record"), *self.recorder_options)
 
     def start_client(self, machine: Machine, verb: str, *arguments: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen([*self.get_wrapper(machine), "env", "--chdir", self.mount_point / "disk/case",
@@ -115,24 +121,21 @@ class MachinePool:
 
     def collect_outputs(self, machines: list[Machine]) -> list[int]:
         """The first machine collects. Returns the exit statuses."""
-        collectors = [self.start_client(machine, "collect", "--hosts", ",".join(machine.host for machine in machines),
-                                        "--index", str(index), "--secret-file", str(self.secret_path))
+        hosts = ",".join(machine.host for machine in machines)
+        collectors = [self.start_observer(machine, "collect", "--hosts", hosts, "--index", str(index))
                       for index, machine in enumerate(machines)]
         return [collector.wait(STALL_TIMEOUT_SECONDS) for collector in collectors]
 
     def export_checkpoint(self, machines: list[Machine], name: str) -> list[list[int]] | str:
-        """Returns the bits of the first four fields as the disks of `machines` hold them, or the error."""
+        """Exports from the disks of `machines`."""
         directory = self.mount_point.with_name("export")
         directory.mkdir()
         subprocess.run(["cp", "--archive", "--link", "--target-directory", directory,
                         *(machine.directory / f"disk/run/node-{machine.get_node_index()}" for machine in machines)],
                        check=True)
-        store = directory.with_suffix(".zarr")
-        result = subprocess.run([self.reprise, "export", "--run-directory", directory, "--checkpoint", name, store],
-                                capture_output=True, text=True, check=False)
-        if result.returncode != 0:
-            return result.stderr
-        return [list(get_bits(read_array(store / str(field)))) for field in range(4)]
+        fields = export_checkpoint(self.reprise, directory, name)
+        shutil.rmtree(directory)
+        return fields
 
     def kill_machines(self, machines: list[Machine], is_silent: bool = False) -> None:
         """A silent machine closes no connection, and answers no packet until it is started again."""
@@ -153,6 +156,14 @@ class MachinePool:
         result = subprocess.run([self.reprise, "status", "--json", "--run-directory", machine.directory / "disk/run"],
                                 capture_output=True, check=False)
         return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def find_last_coordinator(self, machines: list[Machine]) -> Machine:
+        def get_coordinated_epoch(machine: Machine) -> int:
+            status = self.read_status(machine)
+            return int(status["epoch"]) if status and any(
+                node["rank"] == 0 and node["index"] == machine.get_node_index() for node in status["nodes"]) else -1
+
+        return max(machines, key=get_coordinated_epoch)
 
     @contextlib.contextmanager
     def record_isolation(self, machines: list[Machine], is_pause: bool) -> Iterator[None]:

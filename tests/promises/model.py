@@ -1,5 +1,6 @@
 """Executes recorded calls one after another, as the sequential semantics define them."""
 
+import copy
 import functools
 import math
 import operator
@@ -7,6 +8,7 @@ import struct
 from collections.abc import Callable
 from typing import Any
 
+from file_model import FileModel
 from forcing import interpolate_forcing
 from history_reader import hash_history_record
 
@@ -34,17 +36,18 @@ def format_store(step: int, arrays: dict[str, list[float]]) -> str:
 
 
 class SequentialModel:
-    def __init__(self, element_count: int, launches: list[dict[str, Any]]) -> None:
+    def __init__(self, element_count: int, launches: list[dict[str, Any]], first_step: int) -> None:
+        self.step = first_step
         self.task_digests: list[int | None] = []  # The inputs of each task, by position; None if it records none.
         self.skipped_positions: list[int] = []  # Of the tasks whose predicate is false.
         self.grid_points: dict[int, tuple[int, int]] = {}  # The step and the tile of each grid task, by position.
-        self.step_values: list[list[int]] = []  # What the waits and reads of each step return.
-        self.output_versions: dict[str, list[str]] = {}  # The contents of each path, in program order.
+        self.step_values: dict[int, list[int]] = {}  # What the waits and reads of each step return.
+        self.files = FileModel()
+        self.saved_states: dict[str, Any] = {}  # By path, the stores for hot starts.
         self.printed_lines: list[str] = []
+        self.line_positions: list[int] = []  # The task count before each printed line.
         self.checkpoint_positions: list[int] = []
         self.first_checkpoint_fields: list[list[int]] = []
-        self.history_hashes: list[str] = []
-        self.series_lines: list[str] = []
         self._launches = launches
         self._element_count = element_count
         self._fields = {field: [0.0] * element_count for field in range(4)}
@@ -71,18 +74,30 @@ class SequentialModel:
                             self._run_grid_task(self._grids[source], self._grids[1 - source], tile)
                 case ["save_fields", path]:
                     arrays = {"grid": self._grids[0], "unaligned": self._fields[2]}
-                    self.output_versions.setdefault(path, []).append(format_store(len(self.step_values), arrays))
+                    self.files.write_output(path, format_store(self.step, arrays), len(self.task_digests))
+                case ["save_state", path]:
+                    fields = {field: self._fields[field] for field in range(4)}
+                    self.saved_states[path] = copy.deepcopy((fields, self._grids, self._sums, self._summed_step_count))
+                case ["load_state", path]:
+                    state = copy.deepcopy(self.saved_states[path])
+                    self._fields, self._grids, self._sums, self._summed_step_count = state
+                case ["rename", source, target]:
+                    self.files.rename_path(source, target, len(self.task_digests))
+                case ["remove", path]:
+                    self.files.remove_output(path, len(self.task_digests))
+                case ["make_private", path]:
+                    self.files.make_private(path, len(self.task_digests))
                 case ["load_forcing", field]:
-                    self._fields[field] = interpolate_forcing(len(self.step_values), self._element_count)
+                    self._fields[field] = interpolate_forcing(self.step, self._element_count)
                     self._skip_runtime_tasks()
                 case ["add_to_mean", field]:
                     self._sums = list(map(operator.add, self._sums, self._fields[field]))
                     self._summed_step_count += 1
                     self._skip_runtime_tasks()
-                case ["append_fields", field]:
-                    self._append_history_record(self._fields[field])
+                case ["append_fields", field, path]:
+                    self._append_history_record(path, self._fields[field])
                 case ["append_to_series"]:
-                    self.series_lines.append(self.printed_lines[-1])
+                    self.files.series_lines.append(self.printed_lines[-1])
                 case ["reduce", reduction, count]:
                     self._total = functools.reduce(FOLDS[reduction], self._results[-count:])
                     self._results.clear()
@@ -95,7 +110,8 @@ class SequentialModel:
                 case ["write", field, begin, elements]:
                     self._fields[field][begin:begin + len(elements)] = elements
                 case ["print"]:
-                    self.printed_lines.append(f"step {len(self.step_values)} total {get_bits([self._total])[0]}\n")
+                    self.line_positions.append(len(self.task_digests))
+                    self.printed_lines.append(f"step {self.step} total {get_bits([self._total])[0]}\n")
                 case ["request_checkpoint"]:
                     if not self.checkpoint_positions:
                         self.first_checkpoint_fields = [list(get_bits(self._fields[field])) for field in range(4)]
@@ -104,16 +120,18 @@ class SequentialModel:
                     values.append(self.checkpoint_positions[-1])
                 case _:
                     raise ValueError(f"unknown call {call}")
-        self.step_values.append(values)
+        self.step_values[self.step] = values
+        self.step += 1
 
     def _skip_runtime_tasks(self) -> None:
         """The runtime's own tasks have a position for each tile, and record nothing."""
         self.task_digests += [None] * (self._element_count // TILE_SIZE)
 
-    def _append_history_record(self, values: list[float]) -> None:
-        time = len(self.step_values) + 1
+    def _append_history_record(self, path: str, values: list[float]) -> None:
+        time = self.step + 1
         means = [total / self._summed_step_count for total in self._sums]
-        self.history_hashes.append(hash_history_record([[time], [time - self._summed_step_count, time], values, means]))
+        bounds = [time - self._summed_step_count, time]
+        self.files.append_record(path, hash_history_record([[time], bounds, values, means]))
         self._sums, self._summed_step_count = [0.0] * self._element_count, 0
 
     def _run_grid_task(self, source: list[float], target: list[float], tile: int) -> None:
@@ -124,7 +142,7 @@ class SequentialModel:
         inputs += self._fields[3][tile * TILE_SIZE:(tile + 1) * TILE_SIZE]
         digest = functools.reduce(mix_word, get_bits(inputs), mix_word(2, position))
         self.task_digests.append(digest)
-        self.grid_points[position] = (len(self.step_values), tile)
+        self.grid_points[position] = (self.step, tile)
         for y in range(first_y, first_y + 2):
             for x in range(first_x, first_x + 3):
                 digest = mix_word(digest, 0)
@@ -142,7 +160,7 @@ class SequentialModel:
         digest = functools.reduce(mix_word, get_bits(inputs), mix_word(launch["function"], position))
         self.task_digests.append(digest)
         if output_path:
-            self.output_versions.setdefault(output_path, []).append(f"{position} {digest}\n" * 1000)
+            self.files.write_output(output_path, f"{position} {digest}\n" * 1000, position)
         for elements, privilege, indices in accesses:
             if privilege == "read":
                 continue

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Runs `reprise run` or `reprise node` in a record directory, and records what a user sees of it.
+"""Runs `reprise run`, `node` or `collect` in a record directory, and records what a user sees of it.
 
 That is standard output, `reprise status`, output files, the history, the report and the exit status. The command must
-have a --run-directory option; this script adds --report. Paths in the command must be absolute.
+have a --run-directory option; this script adds --report, and the recorder's --job. Its paths must be absolute.
 """
 
 import argparse
+import dataclasses
 import json
 import os
 import re
@@ -17,7 +18,7 @@ import time
 from pathlib import Path
 
 from history_reader import hash_history_records
-from record import hash_outputs
+from record import hash_outputs, list_histories, read_files
 
 POLL_INTERVAL_SECONDS = 0.25
 PIPE_CAPACITY_BYTES = 65536
@@ -31,15 +32,18 @@ def list_handovers(log_path: Path) -> list[int]:
 
 class Observer:
     def __init__(self, directory: Path, working_directory: Path, command: list[str],
-                 worker_poll_seconds: float = POLL_INTERVAL_SECONDS) -> None:
+                 worker_poll_seconds: float = POLL_INTERVAL_SECONDS, job_index: int = 0) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
         self.working_directory = working_directory
         self.command = command
-        self.name = directory / f"command-{time.time_ns()}-{os.getpid()}"
+        self.job_index = job_index
+        self.is_collection = command[1:2] == ["collect"]
+        kind = "collect" if self.is_collection else "command"
+        self.name = directory / f"{kind}-{time.time_ns()}-job{job_index}-{os.getpid()}"
         self.log = self.name.with_suffix(".jsonl").open("ab", buffering=0)
         self.file_hashes: dict[str, str] = {}
-        self.history_record_count = 0
+        self.history_record_counts: dict[Path, int] = {}
         self.worker_poll_seconds = worker_poll_seconds
         self.is_coordinator = False
 
@@ -85,16 +89,31 @@ class Observer:
 
     def record_history(self) -> None:
         """Reads the new records, and the last one again."""
-        record_count, hashes = hash_history_records(self.working_directory / "history.zarr", self.history_record_count)
-        self.history_record_count = record_count
-        if hashes:
-            self.append_event("history", time.time(), list(hashes.items()))
+        for path in list_histories(self.working_directory):
+            record_count, hashes = hash_history_records(path, self.history_record_counts.get(path, 0))
+            self.history_record_counts[path] = record_count
+            if hashes:
+                self.append_event("history", time.time(), path.name, list(hashes.items()))
+
+    def record_exit(self, exit_status: int) -> int:
+        if exit_status == 0 and self.job_index != 0:
+            self.append_event("files", dataclasses.asdict(read_files(self.working_directory)))
+        self.append_event("exit", time.time(), exit_status)
+        return exit_status if exit_status >= 0 else 128 - exit_status
+
+    def run_collection(self) -> int:
+        destination = self.get_option("--destination") if "--destination" in self.command else "0"
+        if self.is_own_node(int(destination)):
+            self.append_event("destination", time.time())
+        with self.name.with_suffix(".stderr").open("w") as error_file:
+            return self.record_exit(subprocess.call(self.command, cwd=self.working_directory, stderr=error_file))
 
     def run_command(self) -> int:
         report_path = self.name.with_suffix(".report")
         with self.name.with_suffix(".stderr").open("w") as error_file:
-            process = subprocess.Popen([*self.command[:2], "--report", str(report_path), *self.command[2:]],
-                                       cwd=self.working_directory, stdout=subprocess.PIPE, stderr=error_file)
+            process = subprocess.Popen(
+                [*self.command[:2], "--report", str(report_path), *self.command[2:], "--job", str(self.job_index)],
+                cwd=self.working_directory, stdout=subprocess.PIPE, stderr=error_file)
         signal.signal(signal.SIGTERM, lambda *_: process.terminate())
         assert process.stdout
         reader = threading.Thread(target=self.record_lines, args=(process.stdout.fileno(),))
@@ -113,8 +132,7 @@ class Observer:
                 self.append_event("recovery", recovery["epoch"], recovery["resumed_position"])
         for position in list_handovers(self.name.with_suffix(".stderr")):
             self.append_event("handover", position)
-        self.append_event("exit", time.time(), process.returncode)
-        return process.returncode if process.returncode >= 0 else 128 - process.returncode
+        return self.record_exit(process.returncode)
 
 
 def main() -> int:
@@ -122,12 +140,14 @@ def main() -> int:
     parser.add_argument("--working-directory", type=Path, help="of the command (default: the record directory)")
     parser.add_argument("--worker-poll-seconds", type=float, default=POLL_INTERVAL_SECONDS,
                         help="between two calls of reprise status while the node is not the coordinator")
+    parser.add_argument("--job", type=int, default=0, help="the index in a sequence of jobs, from 1")
     parser.add_argument("record_directory", type=Path)
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     directory = options.record_directory.resolve()
-    return Observer(directory, options.working_directory or directory, options.command,
-                    options.worker_poll_seconds).run_command()
+    observer = Observer(directory, options.working_directory or directory, options.command,
+                        options.worker_poll_seconds, options.job)
+    return observer.run_collection() if observer.is_collection else observer.run_command()
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Reads the directories that promise_recorder and observe_command.py write. README.md describes the events."""
 
+import contextlib
 import hashlib
 import json
 import math
@@ -27,14 +28,25 @@ class Log:
 
 
 @dataclass
+class Files:
+    """The files of the recorder in one working directory."""
+
+    outputs: dict[str, str]  # By path, a hash of the content.
+    modes: dict[str, int]  # Of the outputs.
+    histories: dict[str, list[str]]  # By path, the hash of each record.
+    series: str
+
+
+@dataclass
 class Record:
+    """The logs of one job."""
+
     programs: list[Log]
     commands: list[Log]
-    final_outputs: dict[Path, dict[str, str]]  # By node directory and path, a hash of the content.
-    is_complete: bool  # No machine was destroyed, and no observer was killed.
-    final_histories: dict[Path, dict[int, str]]  # By node directory and record index, a hash of the record.
-    final_series: dict[Path, str]  # By node directory, the content of series.txt.
+    collections: list[Log]
     drivers: list[Log]
+    final_files: dict[Path, Files]  # By node directory, or in a sequence by the log of each successful command.
+    is_complete: bool  # No machine was destroyed, and no observer was killed.
 
 
 def hash_content(content: bytes) -> str:
@@ -65,8 +77,43 @@ def read_store(path: Path) -> bytes:
 
 def hash_outputs(directory: Path) -> dict[str, str]:
     """Hidden files and the parts of an uncollected store are not final paths."""
-    return {f"outputs/{path.name}": hash_content(read_store(path) if path.is_dir() else path.read_bytes())
-            for path in directory.glob("outputs/[!.]*") if ".part-" not in path.name}
+    hashes = {}
+    for path in directory.glob("outputs/[!.]*"):
+        if ".part-" not in path.name:
+            with contextlib.suppress(FileNotFoundError):  # The program may rename or remove it.
+                content = read_store(path) if path.suffix == ".zarr" else path.read_bytes()
+                hashes[f"outputs/{path.name}"] = hash_content(content)
+    return hashes
+
+
+def list_histories(directory: Path) -> list[Path]:
+    return sorted(directory.glob("history*.zarr"))
+
+
+def read_files(directory: Path) -> Files:
+    outputs = hash_outputs(directory)
+    modes = {}
+    for name in outputs:
+        with contextlib.suppress(FileNotFoundError):  # Another machine may share the directory.
+            modes[name] = (directory / name).stat().st_mode & 0o777
+    histories = {path.name: list(hash_history_records(path)[1].values()) for path in list_histories(directory)}
+    series_path = directory / "series.txt"
+    return Files(outputs, modes, histories, series_path.read_text(errors="replace") if series_path.exists() else "")
+
+
+def get_job_index(path: Path) -> int:
+    """Returns 0 for the log of a run that is not part of a sequence."""
+    match = re.search(r"-job(\d+)", path.name)
+    return int(match[1]) if match else 0
+
+
+def list_logs(directories: list[Path], kind: str, job_index: int) -> list[Path]:
+    return [path for directory in directories for path in sorted(directory.glob(f"{kind}-*.jsonl"))
+            if get_job_index(path) == job_index]
+
+
+def list_job_indices(directories: list[Path]) -> list[int]:
+    return sorted({get_job_index(path) for directory in directories for path in directory.glob("*.jsonl")}) or [0]
 
 
 def get_events(logs: list[Log], name: str) -> Iterator[tuple[Log, list[Any]]]:
@@ -99,14 +146,14 @@ def read_log(path: Path, parsed_lines: dict[bytes, tuple[str, list[Any]]]) -> Lo
     return log
 
 
-def read_record(directories: list[Path], has_lost_records: bool) -> Record:
+def read_record(directories: list[Path], has_lost_records: bool, job_index: int = 0) -> Record:
     parsed_lines: dict[bytes, tuple[str, list[Any]]] = {}  # All nodes record the same steps.
-    programs, commands, drivers = ([read_log(path, parsed_lines) for directory in directories
-                                    for path in sorted(directory.glob(f"{kind}-*.jsonl"))]
-                                   for kind in ("program", "command", "driver"))
+    programs, commands, collections, drivers = (
+        [read_log(path, parsed_lines) for path in list_logs(directories, kind, job_index)]
+        for kind in ("program", "command", "collect", "driver"))
+    if job_index == 0:
+        final_files = {directory: read_files(directory) for directory in directories}
+    else:
+        final_files = {log.path: Files(**files) for log, (files,) in get_events(commands + collections, "files")}
     is_complete = not has_lost_records and all(directory.is_dir() for directory in directories)
-    histories = {directory: hash_history_records(directory / "history.zarr")[1] for directory in directories}
-    series = {directory: (directory / "series.txt").read_text(errors="replace") for directory in directories
-              if (directory / "series.txt").exists()}
-    return Record(programs, commands, {directory: hash_outputs(directory) for directory in directories}, is_complete,
-                  histories, series, drivers)
+    return Record(programs, commands, collections, drivers, final_files, is_complete)

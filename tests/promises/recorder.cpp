@@ -19,7 +19,12 @@ using reprise::Privilege;
 struct Options {
   std::string record_directory;
   std::string forcing_pattern;
+  std::string spin_up_history_path = "history.zarr";
+  std::string history_path = "history.zarr";
   std::size_t tile_count = 16;
+  std::uint64_t job = 0;
+  std::uint64_t first_step = 0;
+  std::uint64_t branch = 0;
   std::uint64_t step_count = 1000;
   std::uint64_t statistics_step_count = UINT64_MAX;
   std::uint64_t seed = 1;
@@ -30,6 +35,10 @@ struct Options {
   bool has_history = false;
   bool has_series = false;
   bool has_named_checkpoint = false;
+  bool has_output_changes = false;
+  bool has_history_renames = false;
+  bool has_saved_state = false;
+  bool has_last_checkpoint = false;
 };
 
 struct TaskEnvironment {
@@ -125,9 +134,11 @@ class Recorder {
   explicit Recorder(const Options& options)
       : options_(options),
         table_(create_launch_table(options.tile_count, options.seed)),
-        environment_{EventLog(options.record_directory), std::chrono::microseconds(options.task_microseconds)} {
+        environment_{EventLog(options.record_directory, options.job),
+                     std::chrono::microseconds(options.task_microseconds)} {
     const std::size_t element_count = options.tile_count * tile_size;
     environment_.log.append_event({"program", options.step_count, element_count, describe_launches(table_)});
+    environment_.log.append_event({"lineage", options.first_step, options.branch, get_branch_step()});
     tiles_ = runtime_.create_partition(element_count, options.tile_count);
     const reprise::Partition unaligned_tiles = runtime_.create_partition(element_count, options.tile_count - 1);
     for (std::size_t field = 0; field < temporary_field; ++field) {
@@ -145,10 +156,10 @@ class Recorder {
   }
 
   void run_steps() {
-    for (std::uint64_t step = 0; step < options_.step_count; ++step) {
+    for (std::uint64_t step = options_.first_step; step < options_.step_count; ++step) {
       if (options_.has_loop_state) runtime_.register_loop_state(step, position_, total_, acknowledgement_);
       update_step_count();
-      calls_ = values_ = Json::array();
+      begin_step(step);
       issue_step(step);
       environment_.log.append_event({"step", step, calls_, values_});
       if (step % 50 == 49 && step < options_.statistics_step_count) {
@@ -156,15 +167,32 @@ class Recorder {
         environment_.log.append_event({"statistics", statistics.tasks_replayed, statistics.mismatch_count});
       }
     }
+    begin_step(options_.step_count);
+    issue_final_calls();
+    environment_.log.append_event({"step", options_.step_count, calls_, values_});
     runtime_.finish();
     environment_.log.append_event({"finish", get_unix_time()});
   }
 
  private:
-  /// A driver ends the run with the file `step-count`, which it writes long before any process reaches that step.
+  void begin_step(std::uint64_t step) {
+    step_ = step;
+    calls_ = values_ = Json::array();
+  }
+
+  /// The file may appear although a stop keeps this process from finishing the step.
+  void record_file_call(Json call) {
+    calls_.push_back(std::move(call));
+    if (options_.job != 0) environment_.log.append_event({"partial_step", step_, calls_});
+  }
+
+  /// The step of the run's first requested checkpoint. Branches differ after it.
+  [[nodiscard]] std::uint64_t get_branch_step() const { return (options_.first_step + 22) / 40 * 40 + 17; }
+
+  /// A driver ends the job with the file `step-count-JOB`, which it writes long before any process reaches that step.
   void update_step_count() {
     // Through the C library, the file would be an input of the run.
-    const std::string path = options_.record_directory + "/step-count";
+    const std::string path = options_.record_directory + "/step-count-" + std::to_string(options_.job);
     const int descriptor = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return;
     std::array<char, 32> text{};
@@ -213,7 +241,7 @@ class Recorder {
 
   void save_store(std::uint64_t step) {
     const std::string path = "outputs/" + (step % 3 == 0 ? std::to_string(step) : "latest") + ".zarr";
-    calls_.push_back({"save_fields", path});
+    record_file_call({"save_fields", path});
     runtime_.save_fields(path, {{"grid", grid_fields_[0]}, {"unaligned", fields_[2]}},
                          {{"step", static_cast<std::int64_t>(step)}});
   }
@@ -233,8 +261,68 @@ class Recorder {
     runtime_.add_to_mean(mean_, fields_[1], tiles_, 1);
     position_ += options_.tile_count;
     if (step % 7 != 6) return;
-    calls_.push_back({"append_fields", 0});
-    runtime_.append_fields("history.zarr", {{"value", fields_[0]}, {"mean", mean_}}, static_cast<double>(step + 1));
+    const std::string& path = step >= get_branch_step() ? options_.history_path : options_.spin_up_history_path;
+    record_file_call({"append_fields", 0, path});
+    runtime_.append_fields(path, {{"value", fields_[0]}, {"mean", mean_}}, static_cast<double>(step + 1));
+    if (options_.has_history_renames && step % 140 == 139)
+      rename_path(path, std::filesystem::path(path).stem().string() + "-to-" + std::to_string(step) + ".zarr");
+  }
+
+  void rename_path(const std::string& source, const std::string& target) {
+    record_file_call({"rename", source, target});
+    std::filesystem::rename(source, target);
+  }
+
+  void remove_output(const std::string& path) {
+    record_file_call({"remove", path});
+    std::filesystem::remove_all(path);
+  }
+
+  /// Renames or removes the output file that `step` has written, or sets its mode.
+  void change_output_file(std::uint64_t step) {
+    if (step % 2 == 0) return rename_path("outputs/latest", "outputs/previous");
+    const std::string path = "outputs/step-" + std::to_string(step);
+    if (step % 3 == 0) return rename_path(path, "outputs/renamed-" + std::to_string(step));
+    if (step % 3 == 1) return remove_output(path);
+    calls_.push_back({"make_private", path});
+    std::filesystem::permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  }
+
+  /// Renames or removes the store that `step` has saved, or leaves it.
+  void change_store(std::uint64_t step) {
+    if (step % 6 == 3) remove_output("outputs/" + std::to_string(step) + ".zarr");
+    if (step % 3 != 1) return;
+    remove_output("outputs/previous.zarr");
+    rename_path("outputs/latest.zarr", "outputs/previous.zarr");
+  }
+
+  /// A hot start at `step` loads these fields from this path.
+  static std::string get_state_path(std::uint64_t step) { return "state-" + std::to_string(step) + ".zarr"; }
+  [[nodiscard]] std::vector<reprise::NamedField> list_state_fields() const {
+    std::vector<reprise::NamedField> named_fields;
+    for (std::size_t field = 0; field < temporary_field; ++field)
+      named_fields.push_back({"field_" + std::to_string(field), fields_.at(field)});
+    if (options_.has_history) named_fields.push_back({"mean", mean_});
+    if (options_.has_grid)
+      named_fields.insert(named_fields.end(), {{"even", grid_fields_[0]}, {"odd", grid_fields_[1]}});
+    return named_fields;
+  }
+
+  void initialize_fields() {
+    if (options_.first_step != 0) {
+      calls_.push_back({"load_state", get_state_path(options_.first_step)});
+      runtime_.load_fields(get_state_path(options_.first_step), list_state_fields());
+    }
+    launch_and_reduce(table_.update, reprise::Reduction::sum);
+  }
+
+  /// An extension does not make these calls at this step.
+  void issue_final_calls() {
+    if (options_.has_last_checkpoint) request_checkpoint(false);
+    for (std::size_t field = 0; field < temporary_field; ++field) read_range(field, 0, tiles_.get_element_count());
+    if (!options_.has_saved_state) return;
+    calls_.push_back({"save_state", get_state_path(options_.step_count)});
+    runtime_.save_fields(get_state_path(options_.step_count), list_state_fields());
   }
 
   /// Between two checkpoints, a few tiles are written, and each mostly in only one way.
@@ -260,11 +348,12 @@ class Recorder {
   }
 
   void issue_step(std::uint64_t step) {
-    const std::uint64_t choice = mix_word(mix_word(options_.seed, step), 0);
-    if (step == 0) launch_and_reduce(table_.update, reprise::Reduction::sum);
+    const std::uint64_t choice =
+        mix_word(mix_word(options_.seed, step), step > get_branch_step() ? options_.branch : 0);
+    if (step == options_.first_step) initialize_fields();
     launch_with_mutation(table_.stencil.at(step % 2), choice);
     launch_range(table_.unaligned);
-    if (step % 40 == 17) request_checkpoint(options_.has_named_checkpoint && step == 17);
+    if (step % 40 == 17) request_checkpoint(options_.has_named_checkpoint && step == get_branch_step());
     launch_with_mutation(table_.scatter, choice);
     if (step % 5 == 0) launch_with_temporary();
     launch_with_mutation(table_.update, choice);
@@ -280,13 +369,17 @@ class Recorder {
       const LaunchRange writer{table_.output.first + choice % options_.tile_count, 1};
       launch_range(writer, step % 2 == 0 ? "outputs/latest" : "outputs/step-" + std::to_string(step));
     }
-    if (step % 40 == 17 + (step / 40) % 5) wait_for_acknowledgement();
-    if (step + 1 != options_.step_count) return;
-    for (std::size_t field = 0; field < temporary_field; ++field) read_range(field, 0, tiles_.get_element_count());
+    if (options_.has_output_changes && step % 19 == 9 && step >= std::max<std::uint64_t>(options_.first_step, 18) + 10)
+      change_output_file(step - 10);
+    if (options_.has_output_changes && options_.has_grid && step % 29 == 10 &&
+        step >= std::max<std::uint64_t>(options_.first_step, 28) + 11)
+      change_store(step - 11);
+    if (step % 40 == 17 + (step / 40) % 5 && step >= get_branch_step()) wait_for_acknowledgement();
   }
 
   void launch_range(LaunchRange range, const std::string& output_path = "") {
-    calls_.push_back({"launch", range.first, range.count, output_path});
+    Json call{"launch", range.first, range.count, output_path};
+    output_path.empty() ? calls_.push_back(std::move(call)) : record_file_call(std::move(call));
     for (std::size_t index = range.first; index < range.first + range.count; ++index) {
       const LaunchDescription& description = table_.launches[index];
       std::vector<reprise::DynamicAccess> accesses;
@@ -354,7 +447,7 @@ class Recorder {
     calls_.push_back({"print"});
     std::cout << line << '\n';
     if (!options_.has_series) return;
-    calls_.push_back({"append_to_series"});
+    record_file_call({"append_to_series"});
     if (!(std::ofstream("series.txt", std::ios::app) << line << '\n' << std::flush))
       throw std::runtime_error("cannot append to series.txt");
   }
@@ -405,6 +498,7 @@ class Recorder {
   std::vector<reprise::Future<double>> results_;
   reprise::Future<double> total_;
   reprise::Future<std::uint64_t> acknowledgement_;
+  std::uint64_t step_ = 0;
   Json calls_;
   Json values_;
 };
@@ -421,11 +515,22 @@ int run_recorder(int argument_count, char** arguments) {
   app.add_option("--task-us", options.task_microseconds, "Mean sleep of a task")->capture_default_str();
   app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
   app.add_flag("--grid", options.has_grid, "Add stores, and predicated tasks with ghost cells and uneven durations");
-  app.add_flag("--large-field", options.has_large_field, "Add a field whose tiles are large and rarely written");
+  auto* large_field_option =
+      app.add_flag("--large-field", options.has_large_field, "Add a field whose tiles are large and rarely written");
   app.add_flag("--history", options.has_history, "Append values and means to history.zarr");
   app.add_flag("--series", options.has_series, "Append each printed line to series.txt, outside tasks");
   app.add_flag("--named-checkpoint", options.has_named_checkpoint, "Name the first requested checkpoint 'first'");
   app.add_option("--forcing", options.forcing_pattern, "The pattern of the files that forcing.py writes");
+  app.add_flag("--output-changes", options.has_output_changes, "Rename and remove outputs, and set their modes");
+  app.add_flag("--history-renames", options.has_history_renames, "Rename the history after every 20 records");
+  app.add_option("--job", options.job, "The index in a sequence of jobs, from 1. observe_command.py passes it");
+  app.add_flag("--save-state", options.has_saved_state, "Save state-STEPS.zarr after the last step");
+  app.add_flag("--last-checkpoint", options.has_last_checkpoint, "Request a checkpoint after the last step");
+  app.add_option("--first-step", options.first_step, "Load state-FIRST_STEP.zarr, and start at that step")
+      ->excludes(large_field_option);
+  app.add_option("--branch", options.branch, "Selects the launches after the step of the checkpoint 'first'");
+  app.add_option("--spin-up-history-path", options.spin_up_history_path, "history*.zarr, before that checkpoint");
+  app.add_option("--history-path", options.history_path, "history*.zarr, after it");
   CLI11_PARSE(app, argument_count, arguments);
   Recorder(options).run_steps();
   return 0;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs seeds of drive_membership.py and drive_resizes.py in parallel, and prints a verdict for each promise.
+"""Runs seeds of drive_membership.py, drive_resizes.py and drive_sequences.py, and prints a verdict for each promise.
 
 Needs root. Exits with status 1 unless every promise has held and has met its faults.
 """
@@ -36,21 +36,32 @@ PROMISES = {
     "a kept checkpoint outlives the machines that held it": (["check_kept_checkpoint"], ["lose_machine_in_attrition"]),
     "no history record is lost, repeated or seen incomplete": (["check_history"], LOSSES + OUTAGES),
     "output files and files outside tasks equal the sequential ones": (["check_output_files", "check_series"], LOSSES),
+    "extensions and branches continue at their checkpoints, and hot starts from the saved state": (
+        ["check_continuation", "check_task_inputs"], ["extension", "branch", "hot_start"]),
+    "reprise collect brings all files to one machine": (["check_collections"], ["collect_outputs"]),
+    "the run goes on without a machine whose link is degraded": (["check_progress"], ["degrade_link"]),
     "each printed line appears once": (["check_standard_output"], LOSSES + CHANGES),
 }
 
 
-def run_seed(options: argparse.Namespace, seed: int) -> str:
+def list_commands(options: argparse.Namespace, seed: int) -> list[list[str]]:
+    is_launcher = seed % 5 == 0
+    commands = [["drive_resizes.py", f"--seconds={options.seconds / 2}"] if is_launcher else
+                ["drive_membership.py", f"--seconds={options.seconds}"],
+                ["drive_sequences.py", "--mode=launcher"] if is_launcher else
+                ["drive_sequences.py", *(f"--without={name}" for name in options.without)]]
+    return [[*command, f"--seed={seed}"] for command in commands]
+
+
+def run_driver(options: argparse.Namespace, command: list[str]) -> str:
     """Returns the driver's output. Its PID namespace ends every process of the run with it."""
-    driver = "drive_resizes.py" if seed % 5 == 0 else "drive_membership.py"
-    seconds = options.seconds / 2 if seed % 5 == 0 else options.seconds
-    log_path: Path = options.log_directory / f"{seed}.log"
+    log_path: Path = options.log_directory / f"{Path(command[0]).stem}-{command[-1].partition('=')[2]}.log"
     with log_path.open("w") as log:
         result = subprocess.run(
             ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit', "bash",
-             sys.executable, "-B", Path(__file__).with_name(driver), "--build-directory", options.build_directory,
-             "--seed", str(seed), "--seconds", str(seconds)], stdout=log, stderr=subprocess.STDOUT, check=False)
-    print(f"{driver} --seed {seed}: {f'FAILED, see {log_path}' if result.returncode else 'ok'}", flush=True)
+             sys.executable, "-B", Path(__file__).with_name(command[0]), "--build-directory", options.build_directory,
+             *command[1:]], stdout=log, stderr=subprocess.STDOUT, check=False)
+    print(f"{' '.join(command)}: {f'FAILED, see {log_path}' if result.returncode else 'ok'}", flush=True)
     return log_path.read_text(errors="replace")
 
 
@@ -80,15 +91,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("log_directory", type=Path)
     parser.add_argument("--build-directory", type=Path, default="build", help="holds bin/ and test-bin/")
-    parser.add_argument("--first-seed", type=int, default=1, help="every fifth seed runs drive_resizes.py")
+    parser.add_argument("--first-seed", type=int, default=1, help="every fifth seed uses reprise run on one disk")
     parser.add_argument("--count", type=int, default=10, help="of seeds")
-    parser.add_argument("--seconds", type=float, default=120, help="of faults in each seed")
+    parser.add_argument("--seconds", type=float, default=120, help="of faults in a run that is no sequence")
+    parser.add_argument("--without", action="append", default=[], help="as for drive_sequences.py, on separate disks")
     parser.add_argument("--jobs", type=int, default=2, help="concurrent seeds; each needs about 2 cores")
     options = parser.parse_args()
     options.log_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(options.jobs) as executor:
-        outputs = list(executor.map(lambda seed: run_seed(options, seed),
-                                    range(options.first_seed, options.first_seed + options.count)))
+        commands = [command for seed in range(options.first_seed, options.first_seed + options.count)
+                    for command in list_commands(options, seed)]
+        outputs = list(executor.map(lambda command: run_driver(options, command), commands))
     return 0 if print_verdicts(outputs) else 1
 
 
