@@ -32,7 +32,8 @@ int main(int argument_count, char** arguments) {
   for (int step = 0; step < std::atoi(arguments[1]); ++step) {
     if (step == 17) runtime.wait(runtime.launch<wait_at_gate>(level[tiles[0]]));
     runtime.launch<write_step>(level[tiles[step % 4]], "latest", step);
-    if (step % 2 == 1) std::filesystem::rename("latest", argument_count > 3 ? "step-" + std::to_string(step) : "previous");
+    if (step % 2 == 1)
+      std::filesystem::rename("latest", argument_count > 3 ? "step-" + std::to_string(step) : "previous");
     if (step == 1) runtime.wait(runtime.request_checkpoint("spin-up"));
     if (step % 4 == 0) runtime.wait(runtime.request_checkpoint());
   }
