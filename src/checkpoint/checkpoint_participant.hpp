@@ -19,6 +19,8 @@ class CheckpointParticipant {
   virtual void set_failure(const std::exception& error) = 0;
   /// As PackReplicator::stop_waiting(). Returns false instead if the files need the final checkpoint, to be collected.
   virtual bool try_stop_waiting() = 0;
+  /// Whether the files reach the user only through `reprise collect`.
+  [[nodiscard]] virtual bool needs_collection() const = 0;
   /// Makes the blocking calls below throw Cancelled.
   virtual void cancel() = 0;
 

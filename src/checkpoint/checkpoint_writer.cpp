@@ -120,6 +120,7 @@ bool CheckpointWriter::repair_resumed_pack(const Pack& pack, std::vector<Pack>& 
 
 void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
+  if (!outputs_.needs_collection()) manifest.abandoned_catalogs.clear();
   if (is_root()) update_spares();
   auto [output_packs, retained_output_packs] = list_output_packs(manifest);
   for (std::vector<Pack>* packs : {&output_packs, &retained_output_packs})
@@ -150,6 +151,9 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
 
   outputs_.update_packs(report.output_packs, report.is_complete);
   log_.resume_log(manifest);
+  std::erase_if(manifest.abandoned_catalogs,
+                [&](const AbandonedCatalog& catalog) { return is_collected(catalog, manifest); });
+  abandoned_catalogs_ = manifest.abandoned_catalogs;
   insert_packs(inherited_packs_, manifest.packs);
   insert_packs(inherited_packs_, report.packs);
   are_inherited_packs_verified_ = report.is_complete;
@@ -173,6 +177,15 @@ std::pair<std::vector<Pack>, std::vector<Pack>> CheckpointWriter::list_output_pa
   for (const OutputSegment& segment : manifest.output_segments) read_list(segment.packs, lists.first);
   for (const Blob& list : list_retained_output_packs(manifest)) read_list(list, lists.second);
   return lists;
+}
+
+bool CheckpointWriter::is_collected(const AbandonedCatalog& catalog, const Manifest& manifest) {
+  PackTable packs;
+  insert_packs(packs, manifest.packs);
+  return std::ranges::all_of(catalog.segments, [&](const OutputSegment& segment) {
+    const auto output_packs = decode<std::vector<Pack>>(store_.read_blob(packs, segment.packs));
+    return std::ranges::all_of(output_packs, std::bind_front(&ReplicatedStore::is_released, &store_));
+  });
 }
 
 bool CheckpointWriter::update_spares() {
@@ -241,6 +254,7 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   PackWriter segment_writer(replicator_, id_.position);
   manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
   insert_packs(inherited_packs_, segment_writer.finish_packs());
+  manifest.abandoned_catalogs = abandoned_catalogs_;
   manifest.log = std::exchange(covered_log_blocks_, {});
   manifest.log_gap = covered_log_gap_;
   inherit_packs(manifest, report);
@@ -255,10 +269,14 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
 void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
   std::set<PackId> referenced_ids;
   for (const Block& block : manifest.log) referenced_ids.insert(block.pack);
-  for (const OutputSegment& segment : manifest.output_segments) {
-    for (const Block& block : segment.records) referenced_ids.insert(block.pack);
-    for (const Block& block : segment.packs) referenced_ids.insert(block.pack);
-  }
+  const auto add_segments = [&](const std::vector<OutputSegment>& segments) {
+    for (const OutputSegment& segment : segments) {
+      for (const Block& block : segment.records) referenced_ids.insert(block.pack);
+      for (const Block& block : segment.packs) referenced_ids.insert(block.pack);
+    }
+  };
+  add_segments(manifest.output_segments);
+  for (const AbandonedCatalog& catalog : manifest.abandoned_catalogs) add_segments(catalog.segments);
   std::erase_if(inherited_packs_, [&](const auto& entry) {
     const bool is_for_later_checkpoint = entry.first.epoch == options_.epoch && entry.second.position > id_.position;
     return !is_for_later_checkpoint && !referenced_ids.contains(entry.first);

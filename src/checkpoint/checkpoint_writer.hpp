@@ -63,6 +63,7 @@ class CheckpointWriter {
   void send_report(const Report& report);
   /// The packs of the output files of `manifest`, and then those that only its retained checkpoints have.
   std::pair<std::vector<Pack>, std::vector<Pack>> list_output_packs(const Manifest& manifest);
+  bool is_collected(const AbandonedCatalog& catalog, const Manifest& manifest);
   /// Returns whether a spare has joined, restarted, left or begun to leave since the last call.
   bool update_spares();
   /// Rebuilds the copies that spares have held of the output files of `manifest` and of its retained checkpoints.
@@ -92,6 +93,7 @@ class CheckpointWriter {
   std::uint64_t committed_position_ = 0;    ///< Of the last commit of this epoch.
   std::set<PackId> recently_verified_ids_;  ///< The packs that the latest commit or repair has written or verified.
   std::set<PackId> unrepaired_ids_;         ///< The retained packs whose repair the latest commit has postponed.
+  std::vector<AbandonedCatalog> abandoned_catalogs_;
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;
   std::shared_ptr<const std::string> log_tail_;

@@ -144,6 +144,16 @@ struct RetainedCheckpoint {
   static auto get_fields(auto& self) { return std::tie(self.manifest_location, self.packs, self.output_segments); }
 };
 
+/// The catalog of the newest checkpoint at a resume from an older one. Under OutputLocation::local, it stays until
+/// `reprise collect` has restored the outputs that the resumed checkpoint lacks.
+struct AbandonedCatalog {
+  std::vector<OutputSegment> segments;
+  // CheckpointId::origin_epoch and CheckpointId::position of the resumed checkpoint.
+  std::uint64_t resumed_epoch = 0;
+  std::uint64_t resumed_position = 0;
+  static auto get_fields(auto& self) { return std::tie(self.segments, self.resumed_epoch, self.resumed_position); }
+};
+
 struct Manifest {
   static constexpr std::size_t required_field_count = 5;
 
@@ -159,9 +169,10 @@ struct Manifest {
   /// If `retained` is long: the ManifestLocation, as JSON text, of this manifest without it. Later checkpoints keep
   /// that.
   std::string own_location{};
+  std::vector<AbandonedCatalog> abandoned_catalogs{};  ///< The oldest first.
   static auto get_fields(auto& self) {
     return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs, self.output_segments, self.log_gap,
-                    self.retained, self.own_packs, self.own_location);
+                    self.retained, self.own_packs, self.own_location, self.abandoned_catalogs);
   }
 };
 

@@ -163,10 +163,15 @@ Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest s
     other.output_segments = newest.output_segments;
     append_ids(other.packs, other.output_segments);
   }
+  selected.abandoned_catalogs = std::move(newest.abandoned_catalogs);
+  if (!newest.output_segments.empty()) {
+    selected.abandoned_catalogs.push_back({newest.output_segments, record.id.origin_epoch, record.id.position});
+  }
   selected.outputs = has_catalog ? Blob{} : std::move(newest.outputs);
   selected.output_segments = std::move(has_catalog ? segments : newest.output_segments);
   selected.own_packs = selected.retained.back().packs;
   append_ids(selected.own_packs, selected.output_segments);
+  for (const AbandonedCatalog& catalog : selected.abandoned_catalogs) append_ids(selected.own_packs, catalog.segments);
   selected.packs = std::move(newest.packs);
   std::ranges::copy(get_manifest_location(record).packs, std::back_inserter(selected.packs));
   return selected;
@@ -176,11 +181,13 @@ std::vector<Blob> list_retained_output_packs(const Manifest& manifest) {
   std::set<std::string> keys;
   for (const OutputSegment& segment : manifest.output_segments) keys.insert(encode(segment.packs));
   std::vector<Blob> lists;
-  for (const RetainedCheckpoint& checkpoint : manifest.retained) {
-    for (const OutputSegment& segment : checkpoint.output_segments) {
+  const auto add_lists = [&](const std::vector<OutputSegment>& segments) {
+    for (const OutputSegment& segment : segments) {
       if (keys.insert(encode(segment.packs)).second) lists.push_back(segment.packs);
     }
-  }
+  };
+  for (const RetainedCheckpoint& checkpoint : manifest.retained) add_lists(checkpoint.output_segments);
+  for (const AbandonedCatalog& catalog : manifest.abandoned_catalogs) add_lists(catalog.segments);
   return lists;
 }
 

@@ -50,7 +50,7 @@ class Retention {
 /// checkpoint. See RetainedCheckpoint::output_segments for its output files.
 Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest selected);
 
-/// The OutputSegment::packs that only the retained checkpoints of `manifest` have.
+/// The OutputSegment::packs that only the retained checkpoints and the abandoned catalogs of `manifest` have.
 std::vector<Blob> list_retained_output_packs(const Manifest& manifest);
 
 /// Reduces `manifest` to what its own checkpoint references.

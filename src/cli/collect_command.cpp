@@ -12,6 +12,8 @@
 #include <set>
 
 #include "checkpoint/release_marker.hpp"
+#include "checkpoint/replica_placement.hpp"
+#include "cli/abandoned_outputs.hpp"
 #include "cli/collected_files.hpp"
 #include "cli/copy_sources.hpp"
 #include "cli/creation_notes.hpp"
@@ -115,6 +117,7 @@ class Collector {
     for (const OutputRecord& record : records)
       last_positions[record.path] = std::max(last_positions[record.path], record.position);
     if (!are_outputs_local_) erase_removed_outputs(records);
+    add_abandoned_outputs(manifest, collected, records);
     for (OutputRecord& record : records) {
       if (record.is_directory() && record.history_stamp.empty()) release.paths.push_back(base_directory / record.path);
       if (record.history_change.position == 0 && is_released(record)) {
@@ -179,7 +182,7 @@ class Collector {
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
     copy_directory_modes(new_directories);
-    if (!are_outputs_local_ || machines_.size() == 1) return;
+    if (!are_outputs_local_) return;
     // The user may move these away, as after a release of their copies.
     const bool is_restored_once = machines_[0].has_rank_zero && may_move_rank_zero();
     for (const OutputRecord& store : stores) collected.add_output(store, store.path, is_restored_once);
@@ -334,12 +337,33 @@ class Collector {
       std::ranges::move(segment, std::back_inserter(records));
     if (is_final(record_->id.kind))
       output::apply_final_changes(disk_, read_final_changes(std::span(machines_).first(1)), records);
-    // The file server names a link relative to the working directory.
+    rebase_links(records);
+    return records;
+  }
+
+  void add_abandoned_outputs(const Manifest& manifest, const CollectedFiles& collected,
+                             std::vector<OutputRecord>& records) const {
+    auto outputs =
+        list_abandoned_outputs(manifest, record_->forks, records, collected, [this](const OutputSegment& segment) {
+          auto segment_records = decode<std::vector<OutputRecord>>(read_blob(segment.records));
+          rebase_links(segment_records);
+          return segment_records;
+        });
+    // After a return to its branch, the program may have removed an output, and thereby its copies.
+    const auto has_copy = [this](const Pack& pack) { return holders_.contains(format_file_name(pack)); };
+    const bool may_miss_copies = machines_.size() - answer_count_ >= replication_factor || !has_node_majority_;
+    for (OutputRecord& record : outputs) {
+      if (may_miss_copies || is_released(record) || std::ranges::all_of(record.packs, has_copy))
+        records.push_back(std::move(record));
+    }
+  }
+
+  /// The file server names a link relative to the working directory.
+  void rebase_links(std::vector<OutputRecord>& records) const {
     const Path link_directory = working_directory_.lexically_relative(fs::current_path());
     for (OutputRecord& record : records) {
       for (OutputLink& link : record.links) link.path = (link_directory / link.path).lexically_normal();
     }
-    return records;
   }
 
   /// Unless the program has ended, this omits the changes that follow the checkpoint.

@@ -193,6 +193,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     return is_complete;
   }
 
+  [[nodiscard]] bool needs_collection() const override { return context_.location == OutputLocation::local; }
+
   void resume_catalog(ReplicatedStore& store, const Manifest& manifest) override {
     publisher_->resume_catalog(store, manifest);
     relay_.start_forwarding();

@@ -1,0 +1,21 @@
+# Under `local`, `collect` omitted the outputs of earlier branches
+
+**Found by** a model acting as a tester. After two finished branches on separate disks, `collect` restored only the second one's files, with status 0. The first one's stores stayed as parts on
+several machines, and their copies were gone. An extension lost the store that had followed its checkpoint in the same way.
+
+**Cause.** Only the catalog of a kept checkpoint referenced those copies, and a branch drops the other's last checkpoint once it has passed that position.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a branch or an extension until a `collect` | It breaks the plain extension of a job that saves its state at the end |
+| Keep the last checkpoint of each command | One whole state for each extension |
+| Keep only its catalog | Chosen: `Manifest::abandoned_catalogs` |
+
+**Fix.** A resume from an older checkpoint keeps the newest one's catalog. `collect` restores its records that are outside the resumed checkpoint's history, unless a later catalog has the path.
+
+**A wrong guess.** An existing file first won only if it was newer than the record. `backups-local-return-keeps-other-branch` failed: a return puts the files of its checkpoint back with their old times.
+Now every file wins, except an unchanged one of an earlier `collect`.
+
+**Cost.** The copies of those outputs stay until `collect`. Outputs that earlier versions have abandoned have no such record.
+
+**Test.** `collect-omits-finished-branch`.
