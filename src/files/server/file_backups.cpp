@@ -59,6 +59,7 @@ void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
   const std::string note_name = fmt::format("abandoned-{}", view.get_journal().get_writer_epoch());
   view.get_journal().try_write_note(note_name, getpid());
   if (view.get_journal().read_note(note_name) != static_cast<std::uint64_t>(getpid())) return;
+  const std::int64_t success_time = view.get_journal().read_last_success_time();
   for (const auto& [path, versions] : view.get_journal().get_versions()) {
     // The final writer may share any other directory.
     if (!is_within(path, view.get_options().working_directory) || read_attributes(path).kind != FileKind::regular ||
@@ -66,6 +67,8 @@ void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
         std::ranges::none_of(versions, [](const auto& entry) { return entry.second.is_changed_by_program; })) {
       continue;
     }
+    // It is the result of an earlier command, which the final writer need not have repeated.
+    if (success_time != 0 && read_attributes(path).modification_time <= success_time) continue;
     back_up_file(view, path);
     unlink(path.c_str());
   }

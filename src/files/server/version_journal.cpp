@@ -336,6 +336,13 @@ void VersionJournal::record_success(std::uint64_t epoch) try {
 
 bool VersionJournal::has_succeeded(std::uint64_t epoch) { return read_note(get_success_note_name(epoch)).has_value(); }
 
+std::int64_t VersionJournal::read_last_success_time() {
+  for (std::uint64_t epoch = writer_epoch_; epoch != 0; --epoch) {
+    if (has_succeeded(epoch)) return read_attributes(get_note_path(get_success_note_name(epoch))).modification_time;
+  }
+  return 0;
+}
+
 void VersionJournal::write_text_note(const std::string& name, const std::string& text) {
   if (!text.empty()) create_note(name, text);
   unsynced_paths_.insert(directory_ / "notes");

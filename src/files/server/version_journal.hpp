@@ -134,6 +134,8 @@ class VersionJournal {
   /// The run has succeeded in `epoch`, so the files that it has left are results.
   void record_success(std::uint64_t epoch);
   bool has_succeeded(std::uint64_t epoch);
+  /// The time of the last record_success() on the journal's file system, in nanoseconds, or 0.
+  std::int64_t read_last_success_time();
   /// The next checkpoint makes this one durable.
   void write_text_note(const std::string& name, const std::string& text);
   /// Returns an empty text if the note is missing.
