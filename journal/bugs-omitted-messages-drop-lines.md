@@ -11,6 +11,6 @@ One match would not do, since a line that has only a timing may equal a later on
 
 **Lines that all have a timing** (limits-timed-lines-are-lost, `PrintedLines.WithTimingsAreNotLost*`). A repeat without an equal line is compared by its letters and its integers, without
 fractions, times of day and integers with a unit of time. A line whose only integer is a timing would then equal a later one in a slower restart, and lines would repeat.
-So this comparison starts only after a repeat has had other letters than the line of its index. It costs one more pass over each line. These hashes are not stored, so a resume and a new coordinator lack them.
+So this comparison starts only after a repeat has had the letters of a later line ([a correction](bugs-integer-timing-repeats-lines.md)). It costs one more pass over each line. These hashes are not stored, so a resume and a new coordinator lack them.
 
 **What remains.** Lines that have a timing and no counter cannot be identified. A restart that prints more messages repeats as many lines, and loses none.

@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 #include <utility>
 
 namespace reprise::cluster {
@@ -85,7 +85,7 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (std::exchange(end_index_, index + 1) != index || index >= next_index_) {
     unverified_lines_.clear();
     shifted_line_count_ = 0;
-    has_other_letters_ = false;
+    has_later_letters_ = false;
   }
   if (index < next_index_) {
     const bool has_hash = index >= last_lines_.first_index;
@@ -116,11 +116,14 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
 PrintedLines::LinePattern PrintedLines::compute_pattern(std::string_view line) {
   constexpr std::uint64_t multiplier = 0x100000001b3;
   LinePattern pattern{1, 1};
-  while (!line.empty()) {
+  for (std::size_t number_count = 0; !line.empty();) {
     const std::string_view token = line.substr(0, is_digit(line[0]) ? measure_number(line) : 1);
     line.remove_prefix(token.size());
+    if (is_digit(token[0]) && number_count < pattern.number_hashes.size())
+      pattern.number_hashes[number_count++] = static_cast<std::uint32_t>(hash_line(token));
     if (is_letter(token[0])) {
-      pattern = {pattern.letter_hash * multiplier + token[0], pattern.untimed_hash * multiplier + token[0]};
+      pattern.letter_hash = pattern.letter_hash * multiplier + token[0];
+      pattern.untimed_hash = pattern.untimed_hash * multiplier + token[0];
     } else if (std::ranges::all_of(token, is_digit) && !starts_with_time_unit(line)) {
       pattern.untimed_hash = pattern.untimed_hash * multiplier + hash_line(token);
     }
@@ -128,24 +131,35 @@ PrintedLines::LinePattern PrintedLines::compute_pattern(std::string_view line) {
   return pattern;
 }
 
-std::optional<std::size_t> PrintedLines::find_printed_line(std::string_view line) const {
+std::optional<std::size_t> PrintedLines::find_printed_line(std::size_t own_offset, std::uint64_t line_hash,
+                                                           const LinePattern& pattern) const {
   const auto find_only_match = [](const auto& entries, std::uint64_t hash, auto get_hash) {
     // A text that recurs, such as a separator, does not identify a line.
     return std::ranges::count(entries, hash, get_hash) == 1
                ? std::optional<std::size_t>(std::ranges::find(entries, hash, get_hash) - entries.begin())
                : std::nullopt;
   };
-  const auto offset = find_only_match(last_lines_.hashes, hash_line(line), std::identity());
-  // An integer may be a timing too, so this comparison needs evidence that the restart prints other messages.
-  return offset || !has_other_letters_
-             ? offset
-             : find_only_match(patterns_, compute_pattern(line).untimed_hash, &LinePattern::untimed_hash);
+  auto offset = find_only_match(last_lines_.hashes, line_hash, std::identity());
+  // An integer may be a timing too, so the other comparison needs evidence that the restart omits messages.
+  if (offset || !has_later_letters_) return offset;
+  offset = find_only_match(patterns_, pattern.untimed_hash, &LinePattern::untimed_hash);
+  for (std::size_t index = 0; offset && index < pattern.number_hashes.size(); ++index) {
+    // A number that only the line at `own_offset` shares may be the counter, such as a model time.
+    const std::uint32_t hash = pattern.number_hashes[index];
+    if (hash == patterns_[own_offset].number_hashes[index] && hash != patterns_[*offset].number_hashes[index])
+      return std::nullopt;
+  }
+  return offset;
 }
 
 void PrintedLines::track_shift(std::uint64_t index, std::string_view line) {
-  const std::uint64_t letter_hash = patterns_[index - last_lines_.first_index].letter_hash;
-  has_other_letters_ |= letter_hash != 0 && letter_hash != compute_pattern(line).letter_hash;
-  if (const std::optional<std::size_t> offset = find_printed_line(line)) {
+  const std::size_t own_offset = index - last_lines_.first_index;
+  const LinePattern pattern = compute_pattern(line);
+  auto later_patterns = patterns_ | std::views::drop(own_offset);
+  const auto match = std::ranges::find(later_patterns, pattern.letter_hash, &LinePattern::letter_hash);
+  has_later_letters_ |=
+      patterns_[own_offset].letter_hash != 0 && match != later_patterns.begin() && match != later_patterns.end();
+  if (const std::optional<std::size_t> offset = find_printed_line(own_offset, hash_line(line), pattern)) {
     const std::uint64_t printed_index = last_lines_.first_index + *offset;
     const bool is_in_order = shifted_line_count_ == 0 || printed_index > matched_index_;
     shifted_line_count_ = printed_index <= index ? 0 : is_in_order ? shifted_line_count_ + 1 : 1;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -56,15 +57,17 @@ class PrintedLines {
   [[nodiscard]] LineHashes get_last_lines(bool has_failed) const;
 
  private:
-  /// Hashes of the parts of a line that do not depend on the clock.
+  /// Hashes of the parts of a line, to recognize it if its timings differ.
   struct LinePattern {
     std::uint64_t letter_hash = 0;
     std::uint64_t untimed_hash = 0;  ///< Of the letters, and of the integers that are no duration or time of day.
+    std::array<std::uint32_t, 16> number_hashes{};  ///< Of its first numbers, followed by 0.
   };
 
   static LinePattern compute_pattern(std::string_view line);
-  /// Returns the offset in `last_lines_` of the only line that the repeat `line` matches.
-  [[nodiscard]] std::optional<std::size_t> find_printed_line(std::string_view line) const;
+  /// Returns the offset in `last_lines_` of the only line that a repeat at `own_offset` matches.
+  [[nodiscard]] std::optional<std::size_t> find_printed_line(std::size_t own_offset, std::uint64_t line_hash,
+                                                             const LinePattern& pattern) const;
   /// Ends the repeats after the line `index` if the texts show that the next one follows the last printed line.
   void track_shift(std::uint64_t index, std::string_view line);
 
@@ -79,7 +82,7 @@ class PrintedLines {
   std::uint64_t shifted_line_count_ = 0;  ///< Of the last identified repeats that were printed at higher indices.
   std::uint64_t matched_index_ = 0;       ///< At which the last of those was printed.
   std::uint64_t shift_ = 0;               ///< Between that index and its present one.
-  bool has_other_letters_ = false;        ///< A repeat has had other letters than the printed line of its index.
+  bool has_later_letters_ = false;        ///< A repeat has had the letters of a later line, instead of its own.
   bool is_notice_taken_ = false;
   bool has_new_lines_ = false;
 };

@@ -154,6 +154,21 @@ TEST(PrintedLines, WhoseOnlyIntegerIsATimingStayRepeats) {
   EXPECT_EQ(select_new_lines(printed, lines), std::vector{lines.back()});
 }
 
+TEST(PrintedLines, WhoseOnlyIntegerIsATimingStayRepeatsAfterALineWithOtherLetters) {
+  // The letters of the repeated first line are those of no printed line, or those of the later ones.
+  for (const auto& [first_line, format] :
+       {std::pair{"took 1.05 s", "elapsed {1}, rate 0.{1}{0}"},
+        std::pair{"time 0.0, elapsed 1, rate 0.1", "time {0}.5, elapsed {1}, rate 0.{1}{0}"}}) {
+    PrintedLines printed;
+    std::vector<std::string> lines = format_steps(format, 8, 10);
+    lines.insert(lines.begin(), "took 50 ms");
+    select_new_lines(printed, lines);
+    lines = format_steps(format, 9, 12);
+    lines.insert(lines.begin(), first_line);
+    EXPECT_EQ(select_new_lines(printed, lines), std::vector{lines.back()}) << format;
+  }
+}
+
 TEST(PrintedLines, ReportTheFirstRepeatWithAnotherText) {
   PrintedLines lines;
   for (int round = 0; round < 2; ++round) lines.add_line(0, "step 0\n");
