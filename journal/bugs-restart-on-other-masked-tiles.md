@@ -27,3 +27,9 @@ Found by a model acting as a tester. A history had only the list of its first re
 | The lists that differ, each with its first index | **Chosen.** `reprise_later_omitted_tiles` follows the removal and the copy of records |
 
 It costs one more file in the append that changes the tiles. The test is `Bugs.growth-later-record-on-other-tiles-gives-nan`.
+
+## A constant of a history
+
+A model acting as a tester then loaded the depth from a history's constants, which had no list and got NaN on land. The hot start could not continue that history either, since its constant had 0 where the
+store had NaN. A constant now has its list, which a load and the comparison use. The attribute has a name of its own: a compressed array without records and with `reprise_omitted_tiles` is a converted
+store of `save_fields`, whose load is part of stored digests. The test is `Bugs.history-constant-on-other-tiles-gives-nan`.

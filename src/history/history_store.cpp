@@ -169,11 +169,12 @@ void HistoryStore::check_record_arrays(const json& staged_documents, bool may_la
 }
 
 void HistoryStore::check_constant_arrays(const Path& staging_path, const json& staged_documents) const {
-  const bool has_omitted_tiles = disk_.exists(staging_path / omitted_tiles_name);
   for (const std::string& name : list_constant_names(staged_documents)) {
     if (!documents_.contains(name + "/.zarray")) continue;
     if (const auto difference = find_attribute_difference(documents_, staged_documents, name))
       throw_conflict(*difference);
+    const bool has_omitted_tiles =
+        disk_.exists(staging_path / omitted_tiles_name) || has_constant_omitted_tiles(documents_, name);
     const auto is_equal = [&](const std::string& chunk_name) {
       if (!disk_.exists(staging_path / chunk_name)) return true;
       if (!disk_.exists(*directory_ / chunk_name)) return false;

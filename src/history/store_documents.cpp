@@ -160,6 +160,10 @@ ArrayNames list_record_array_names(const json& documents) {
 
 std::vector<std::string> list_constant_names(const json& documents) { return list_array_names(documents, false); }
 
+bool has_constant_omitted_tiles(const json& documents, const std::string& name) {
+  return !get_attribute(documents, name, constant_omitted_tiles_attribute).is_null();
+}
+
 std::vector<std::string> list_constant_chunks(const json& documents, const std::string& name) {
   std::vector<std::string> chunk_names = list_key_suffixes(documents.at(name + "/.zarray"), 0);
   for (std::string& chunk_name : chunk_names) chunk_name = fmt::format("{}/{}", name, chunk_name.substr(1));

@@ -19,6 +19,8 @@ inline constexpr const char* group_name = ".zgroup";
 inline constexpr const char* omitted_tiles_attribute = "reprise_omitted_tiles";
 /// Of a history whose records differ in those: JSON, with pairs of a first index and that attribute.
 inline constexpr const char* later_omitted_tiles_attribute = "reprise_later_omitted_tiles";
+/// The same as the first for a constant.
+inline constexpr const char* constant_omitted_tiles_attribute = "reprise_constant_omitted_tiles";
 
 using ArrayNames = std::set<std::string>;
 
@@ -43,6 +45,7 @@ nlohmann::json read_documents(Disk& disk, const Path& store);
 std::vector<RecordArray> list_record_arrays(const nlohmann::json& documents);
 ArrayNames list_record_array_names(const nlohmann::json& documents);
 std::vector<std::string> list_constant_names(const nlohmann::json& documents);
+bool has_constant_omitted_tiles(const nlohmann::json& documents, const std::string& name);
 /// Returns the paths of the chunks of the constant array `name` within the store.
 std::vector<std::string> list_constant_chunks(const nlohmann::json& documents, const std::string& name);
 

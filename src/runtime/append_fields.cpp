@@ -113,8 +113,8 @@ struct AppendClosure {
   std::shared_ptr<detail::StagedConstants::Chunks> constants{};  ///< Null if the record has none.
   bool has_omitted_tiles = false;                                ///< In a constant.
   bool has_markers = false;                                      ///< In any array.
-  std::map<std::string, std::string> cell_masks{};               ///< By array: its history::omitted_tiles_attribute.
-  std::string time_units{};                                      ///< Set if they need another spelling.
+  nlohmann::json mask_documents{};  ///< The attributes with omitted tiles, as a patch of the metadata.
+  std::string time_units{};         ///< Set if they need another spelling.
 };
 
 const AppendClosure& get_append_closure(const TaskContext& context) {
@@ -187,13 +187,12 @@ std::string convert_elements(const TaskContext& context, std::size_t array_index
 std::string adapt_metadata(const AppendClosure& closure, const std::string& metadata) {
   zarr::MetadataFiles files{{history::metadata_name, metadata}};
   if (closure.has_markers) zarr::add_reader_attributes(files);
-  if (closure.time_units.empty() && closure.cell_masks.empty()) return files.at(history::metadata_name);
+  if (closure.time_units.empty() && closure.mask_documents.is_null()) return files.at(history::metadata_name);
   nlohmann::json consolidated = nlohmann::json::parse(files.at(history::metadata_name));
   nlohmann::json& documents = consolidated["metadata"];
   if (!closure.time_units.empty())
     documents[fmt::format("{}/.zattrs", history::time_name)]["units"] = closure.time_units;
-  for (const auto& [name, mask] : closure.cell_masks)
-    documents[name + "/.zattrs"][history::omitted_tiles_attribute] = mask;
+  if (!closure.mask_documents.is_null()) documents.merge_patch(closure.mask_documents);
   return history::format_document(consolidated);
 }
 
@@ -341,10 +340,10 @@ std::shared_ptr<AppendClosure> create_append_closure(const detail::Frontend& fro
     closure->has_markers |= !markers.empty();
     if (const GhostLayout* grid = find_masked_grid(frontend, fields[index].field)) {
       closure->has_omitted_tiles |= array.is_constant;
-      if (!array.is_constant) {
-        closure->cell_masks[array.name] = storage::CellMask::create_for_grid(*grid, array.omitted_value)
-                                              .format_attribute(array.get_scalar_size() * array.component_count);
-      }
+      closure->mask_documents[array.name + "/.zattrs"][array.is_constant ? history::constant_omitted_tiles_attribute
+                                                                         : history::omitted_tiles_attribute] =
+          storage::CellMask::create_for_grid(*grid, array.omitted_value)
+              .format_attribute(array.get_scalar_size() * array.component_count);
     }
     closure->arrays.push_back({find_unordered_grid(frontend, fields[index])});
     if (!array.is_mean) continue;

@@ -490,17 +490,21 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   return {array, replacement};
 }
 
-/// Returns the tiles that save_fields, or a record of a history, has omitted from the array. A program
+/// Returns the tiles that save_fields, or a history, has omitted from the array. A program
 /// without a masked grid, such as one that analyzes a history, gets the fill values of a record.
 std::optional<storage::CellMask> find_saved_mask(const MatchedArray& matched, bool has_masked_grid) {
   const zarr::Array& array = matched.array;
-  if (array.record ? !has_masked_grid : array.is_foreign || matched.unpacking) return std::nullopt;
-  const std::string text = history::select_omitted_tiles(
-      array.get_text_attribute(history::omitted_tiles_attribute),
-      array.get_text_attribute(history::later_omitted_tiles_attribute), array.record ? array.record->index : 0);
+  std::string text = array.get_text_attribute(history::constant_omitted_tiles_attribute);
+  const bool is_of_history = array.record || !text.empty();
+  if (is_of_history ? !has_masked_grid : array.is_foreign || matched.unpacking) return std::nullopt;
+  if (text.empty()) {
+    text = history::select_omitted_tiles(array.get_text_attribute(history::omitted_tiles_attribute),
+                                         array.get_text_attribute(history::later_omitted_tiles_attribute),
+                                         array.record ? array.record->index : 0);
+  }
   if (text.empty()) return std::nullopt;
   auto mask = storage::CellMask::parse_attribute(text, array.get_scalar_size() * array.component_count);
-  if (!mask || !array.record) return mask;
+  if (!mask || !is_of_history) return mask;
   // Another program may have kept the attribute for a part of the grid.
   if (std::ranges::search(array.shape, std::array{mask->y_cuts.back(), mask->x_cuts.back()}).empty())
     return std::nullopt;
