@@ -1,6 +1,6 @@
 # Stops at files that an earlier invocation has renamed
 
-Found by drive_sequences.py, in 7 of its first 20 seeds on separate disks. All four are open. Each ends with status 1 and the file's name.
+Found by drive_sequences.py, in 7 of its first 20 seeds on separate disks. Each ended with status 1 and the file's name.
 
 | Case | Cause, by reading |
 | --- | --- |
@@ -9,4 +9,17 @@ Found by drive_sequences.py, in 7 of its first 20 seeds on separate disks. All f
 | sequences-takeover-lacks-collected-output | Under `local`, `collect` has released the copies. The new rank 0 repeats the rename, and wants the content although nothing reads it |
 | sequences-collected-history-blocks-resume | `collect` has given the store its later name on a machine without rank 0. That node's repeat takes it for the user's directory, and its rename fails. The resume first falls back to an older checkpoint, and then reports a divergence |
 
-No fix was tried. The first needs copies of a renamed store under its new name, and so a new kind of catalog entry.
+## The renamed histories
+
+`OutputReplicator` now gives a renamed store a base, unless the copies of its records make it up. The base is an ordinary directory version at the path of the appends, just before the rename, and the
+store's files are its links. So it needs no new kind of entry: a takeover and `collect` restore links already. That also ends the fourth case.
+
+Giving every renamed history a released version at once would have been shorter, but a run on a shared file system would then list each chunk in its checkpoints.
+
+**Cost.** An extension or a hot start on separate disks copies those stores once, within the 5 s that a checkpoint spends on earlier outputs. The catalog has a link for each of their files.
+
+## The store that stayed at the first path
+
+With the stop gone, the second case ended with status 0 and a spliced history. The new rank 0 had its own copy of the earlier job's store. The file server took it for that of a later job and left it, and
+the next record continued it. A restart now moves a store to `replaced-outputs` if the program has ended that history, and the machine's log has never published it.
+The test is `Bugs.growth-takeover-continues-removed-history`.

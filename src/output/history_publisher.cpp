@@ -123,7 +123,9 @@ void HistoryPublisher::accept_record(storage::ReplicatedStore& store, storage::O
   if (report.is_replicated) {
     record->version = add_entry(target, record->stored, true);
     history.has_copies = true;
+    history.add_copied_record(record->stored.position, record->stamp);
   } else {
+    history.whole_copy_position = files::max_position;
     history.first_copied_position = record->stored.position + 1;
     history.has_shared_records = true;
   }
@@ -223,8 +225,9 @@ void HistoryPublisher::release_shared_copies(const Path& target, const Record& r
     return;
   catalog_.release_copies(*record.version);
   const std::scoped_lock lock(*monitor_);
-  std::uint64_t& position = histories_.at(target).first_copied_position;
-  position = std::max(position, record.stored.position + 1);
+  History& history = histories_.at(target);
+  history.first_copied_position = std::max(history.first_copied_position, record.stored.position + 1);
+  history.whole_copy_position = files::max_position;
 }
 
 void HistoryPublisher::apply_changes(std::span<const files::OutputChange> changes) {
@@ -235,6 +238,7 @@ void HistoryPublisher::apply_changes(std::span<const files::OutputChange> change
     if (const auto entry = histories_.find(find_ended_store(change)); entry != histories_.end())
       entry->second.end_position = std::max(entry->second.end_position, change.position);
     note_name_change(change);
+    update_renamed_stores(change);
     if (resumption_ && !change.location.empty()) resumption_->missing_links.push_back(change);
   }
 }
@@ -243,6 +247,35 @@ void HistoryPublisher::end_history(const Path& target, std::uint64_t position) {
   const std::scoped_lock lock(*monitor_);
   if (const auto entry = histories_.find(target); entry != histories_.end())
     entry->second.end_position = std::max(entry->second.end_position, position);
+}
+
+void HistoryPublisher::update_renamed_stores(const files::OutputChange& change) {
+  if (Path(change.path).filename() != history::group_name) return;
+  const Path directory = Path(change.path).parent_path();
+  renamed_stores_.erase(directory);
+  const auto source = histories_.find(Path(change.source_path).parent_path());
+  if (source == histories_.end()) return;
+  renamed_stores_[directory] = {directory,           Path(change.short_path).parent_path(),
+                                change.position,     source->first,
+                                source->second.path, change.source_position};
+}
+
+std::vector<RenamedStore> HistoryPublisher::list_renamed_stores(std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  std::vector<RenamedStore> stores;
+  for (const auto& [directory, store] : renamed_stores_) {
+    const History& history = histories_.at(store.target);
+    if (store.end_position < position && store.end_position <= history.end_position &&
+        store.end_position <= history.whole_copy_position)
+      stores.push_back(store);
+  }
+  return stores;
+}
+
+bool HistoryPublisher::has_renamed_store(const RenamedStore& store) {
+  const std::scoped_lock lock(*monitor_);
+  const auto entry = renamed_stores_.find(store.directory);
+  return entry != renamed_stores_.end() && entry->second == store;
 }
 
 void HistoryPublisher::note_name_change(const files::OutputChange& change) {

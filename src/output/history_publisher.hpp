@@ -6,12 +6,25 @@
 #include <set>
 
 #include "files/history_state.hpp"
+#include "files/protocol.hpp"
 #include "output/delivery_pool.hpp"
 #include "output/history_copies.hpp"
 #include "output/output_catalog.hpp"
 #include "output/output_fence.hpp"
 
 namespace reprise::output {
+
+/// A store that has left the path of its appends.
+struct RenamedStore {
+  Path directory;
+  std::string short_path;          ///< See files::OutputChange.
+  std::uint64_t position = 0;      ///< Where it has got that name.
+  Path target;                     ///< Of its appends.
+  std::string launch_path;         ///< The same, as their launches have it.
+  std::uint64_t end_position = 0;  ///< Where it has left `target`.
+
+  bool operator==(const RenamedStore&) const = default;
+};
 
 /// Node 0's part in append_fields. It merges the records of each history into its store, in stream order, and logs
 /// which ones the run has written. history_resumption.cpp has what a restart does.
@@ -62,6 +75,10 @@ class HistoryPublisher {
   void add_base(const Path& target, std::uint64_t position);
   /// Returns the paths of the histories of which a record before `position` has no copies, by target.
   std::map<Path, std::string> list_unreplicated_histories(std::uint64_t position);
+  /// Returns the stores that the program has renamed before `position`, and whose records' copies do not make them up.
+  std::vector<RenamedStore> list_renamed_stores(std::uint64_t position);
+  /// Whether the program has neither renamed nor removed `store` since that call.
+  bool has_renamed_store(const RenamedStore& store);
   /// Whether a node of this epoch has staged a record beside the store at `target`, without copies.
   bool has_shared_records(const Path& target);
   /// Calls `read_store` with the position and the stamp of the last record before `position`, if there is one. The
@@ -96,9 +113,16 @@ class HistoryPublisher {
     /// No record from this position on lacks copies of its own.
     std::uint64_t first_copied_position = 0;
     std::uint64_t base_end_position = 0;  ///< The records before it have copies in a base.
+    /// The copies of their own records make up all stores that begin from this position on.
+    std::uint64_t whole_copy_position = files::max_position;
     bool has_copies = false;
     bool has_shared_records = false;
 
+    /// The record at `position`, with `stamp`, is the next that has copies.
+    void add_copied_record(std::uint64_t position, const history::RecordStamp& stamp) {
+      if (stamp.is_first())
+        whole_copy_position = stamp.has_predecessor() ? files::max_position : std::min(whole_copy_position, position);
+    }
     /// Whether the next record follows `last_record`.
     [[nodiscard]] bool is_open() const {
       return last_record.stamp.time != history::no_time && end_position <= last_record.position;
@@ -123,6 +147,10 @@ class HistoryPublisher {
   void log_passed_records(storage::ReplicatedStore& store, std::uint64_t position);
   /// Whether the user has moved the absent store, which the record with `stamp` continues. Requires the same lock.
   bool may_begin_store(const Path& target, const History& history, const history::RecordStamp& stamp);
+  bool is_store_shared(const Path& target, const History& history);
+  /// The program has renamed or removed the store at `target`. Moves aside one that this machine has there although it
+  /// has never published that history. Requires the same lock.
+  void remove_stale_store(storage::ReplicatedStore& store, const Path& target, const History& history);
   /// Calls `operation` with a staging directory beside `target`, within the fence. Requires the same lock.
   void change_store(storage::ReplicatedStore& store, const Path& target,
                     const std::function<void(const Path& staging_path)>& operation);
@@ -134,6 +162,7 @@ class HistoryPublisher {
   /// Writes the renamed files of the history at `target` to the locations of `links`.
   void restore_links(storage::ReplicatedStore& store, const Path& target, RecordCopies copies,
                      std::span<const files::OutputChange> links);
+  void update_renamed_stores(const files::OutputChange& change);
   /// Notes `change` for the catalog if it gives a history with copies a name, or takes one.
   void note_name_change(const files::OutputChange& change);
 
@@ -172,6 +201,7 @@ class HistoryPublisher {
   std::set<Path> unmarked_targets_;    ///< Those with `unmarked_records`.
   std::optional<Resumption> resumption_;
   std::map<Path, std::string> renamed_paths_;        ///< The names that the program has given histories, by target.
+  std::map<Path, RenamedStore> renamed_stores_;      ///< By directory. Some may be mere links to a continued store.
   std::vector<storage::OutputRecord> name_changes_;  ///< Since the last checkpoint.
   /// By position, the records that wait for an earlier one. An expected record has no report yet.
   std::map<std::uint64_t, std::optional<storage::OutputReport>> waiting_records_;

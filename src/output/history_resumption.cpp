@@ -177,10 +177,33 @@ bool HistoryPublisher::may_begin_store(const Path& target, const History& histor
         target.string()));
   }
   if (context_.disk.exists(target) || std::ranges::any_of(log_->read_entries(0), shows_predecessor)) return true;
+  return is_store_shared(target, history);
+}
+
+bool HistoryPublisher::is_store_shared(const Path& target, const History& history) {
   // On one machine, every file system counts as shared.
   const bool may_be_shared =
       history.is_legacy || context_.location == OutputLocation::shared || context_.options.members.size() > 1;
   return may_be_shared && context_.is_shared(history.path, target);
+}
+
+// The file server would take it for the store of a later job, and the next record would continue it.
+void HistoryPublisher::remove_stale_store(storage::ReplicatedStore& store, const Path& target, const History& history) {
+  if (history.is_legacy || history.writer.has_earlier_records() ||
+      !context_.disk.exists(target / history::metadata_name) || is_store_shared(target, history))
+    return;
+  try {
+    if (!history::HistoryStore(context_.disk, target).exists()) return;
+  } catch (const Error&) {  // It is a later output of save_fields.
+    return;
+  }
+  const auto is_published_here = [&](const history::LogEntry& entry) {
+    return entry.kind == history::LogEntry::Kind::published && entry.path == history.path;
+  };
+  if (std::ranges::any_of(log_->read_entries(0), is_published_here)) return;
+  change_store(store, target, [&](const Path& staging_path) {
+    move_store_aside(context_.disk, target, writer_context_.backup_directory, staging_path);
+  });
 }
 
 std::size_t HistoryPublisher::prepare_store(storage::ReplicatedStore& store, const Path& target,
@@ -273,7 +296,15 @@ void HistoryPublisher::restore_links(storage::ReplicatedStore& store, const Path
 void HistoryPublisher::restore_stores(storage::ReplicatedStore& store) {
   std::unique_lock lock(*monitor_);
   Resumption resumption = *std::exchange(resumption_, std::nullopt);
+  std::map<Path, const History*> ended_histories;
+  for (const auto& [target, history] : histories_) {
+    if (history.end_position > history.last_record.position) ended_histories.emplace(target, &history);
+  }
   lock.unlock();
+  for (const auto& [target, history] : ended_histories) {
+    const std::scoped_lock fence_lock(fence_monitor_);
+    remove_stale_store(store, target, *history);
+  }
   if (resumption.copies.empty()) return;
   if (!resumption.missing_links.empty()) pool_.finish_jobs();  // They restore the renamed files of a base.
   std::unique_lock fence_lock(fence_monitor_);
@@ -289,6 +320,8 @@ void HistoryPublisher::restore_stores(storage::ReplicatedStore& store) {
     History& history = find_history(target);
     const RecordCopies generation = find_generation(copies);
     lock.lock();
+    for (const std::shared_ptr<Record>& record : records)
+      history.add_copied_record(record->stored.position, record->stamp);
     const bool is_open = history.is_open() && history.last_record.position == generation.back().position;
     // The records of a generation with copies follow any that lack them.
     if (is_open)

@@ -198,6 +198,12 @@ OutputCatalog::VersionPointer OutputCatalog::find_last_version(const Path& targe
   return history != histories_.end() ? history->second.versions.rbegin()->second : nullptr;
 }
 
+bool OutputCatalog::has_copies(const Path& target, std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  const VersionPointer version = find_source(target, position + 1).first;
+  return version && version->target == target && version->position == position && version->has_copies;
+}
+
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::list_last_versions(const Path& path) {
   const std::scoped_lock lock(*monitor_);
   decode_version(path);

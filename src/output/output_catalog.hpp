@@ -65,6 +65,8 @@ class OutputCatalog {
   std::vector<storage::OutputRecord> apply_changes(std::span<const files::OutputChange> changes);
   /// Returns null if `target` has no version.
   VersionPointer find_last_version(const Path& target);
+  /// Whether the version of `target` at `position` has copies.
+  bool has_copies(const Path& target, std::uint64_t position);
   /// The last version of each path at or below `path`.
   std::vector<VersionPointer> list_last_versions(const Path& path);
   /// Returns nothing if the version has no copies, or has lost its path.

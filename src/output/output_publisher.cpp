@@ -161,6 +161,22 @@ void OutputPublisher::apply_program_changes(bool is_first_call) {
     pool_.submit_job([this, record = std::move(record)](ReplicatedStore& store) { restore_links(store, record); });
 }
 
+// The catalog has ignored the program's links to these files, since it had no version of them.
+void OutputPublisher::add_renamed_base(const RenamedStore& store, OutputRecord base,
+                                       const std::map<std::string, Path>& members) {
+  apply_program_changes();
+  const std::scoped_lock lock(*change_monitor_);
+  if (!histories_.has_renamed_store(store)) return;
+  const VersionPointer version = catalog_.add_version(store.target, std::move(base), true);
+  catalog_.mark_placed(*version);
+  std::vector<files::OutputChange> changes;
+  for (const auto& [name, path] : members)
+    changes.push_back({path, store.position, store.target / name, store.end_position, Path(store.short_path) / name});
+  changes.push_back({store.target, store.end_position});
+  catalog_.apply_changes(changes);
+  add_unsynced_version(version, true);
+}
+
 void OutputPublisher::restore_outdated_outputs(std::vector<VersionPointer>& unverified_versions) {
   for (const CheckpointId& id : list_checkpoints(context_.options.resume_record.value()))
     files::report_resumed_checkpoint(id.position, id.origin_epoch);

@@ -45,6 +45,9 @@ class OutputPublisher {
   void complete_histories(std::uint64_t end_position, bool has_failed);
   /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
   void apply_program_changes(bool is_first_call = false);
+  /// `base` has the `members` of `store`. Adds it to the catalog, unless the program has moved the store meanwhile.
+  void add_renamed_base(const RenamedStore& store, storage::OutputRecord base,
+                        const std::map<std::string, Path>& members);
   /// This machine has `version` at its path, and the next sync_outputs() notes that.
   void add_unsynced_version(const OutputCatalog::VersionPointer& version, bool should_keep_copies);
   /// Whether `path` has the released version `record`: it has this disk's delivery mark, or the file's size and time.

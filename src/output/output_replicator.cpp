@@ -71,6 +71,11 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
         !is_present && resume_record && context_.options.held_output_position < resume_record->id.position;
     return !is_present;
   });
+  pending_stores_ = publisher_.get_histories().list_renamed_stores(position);
+  std::erase_if(pending_stores_, [&](const RenamedStore& store) {
+    return !is_refuted(store.short_path, store.directory) ||
+           catalog_.has_copies(store.target, store.end_position - 1) || !context_.disk.exists(store.directory);
+  });
   for (const auto& [target, path] : pending_histories_)
     is_outdated |= publisher_.get_histories().has_shared_records(target);
   if (is_outdated) context_.options.observer->report_sharing(Sharing::outdated);
@@ -92,12 +97,14 @@ void OutputReplicator::check_outputs(ReplicatedStore& store, std::uint64_t posit
   std::erase_if(missing_versions_, [this](const VersionPointer& version) {
     return catalog_.find_sources(*version) == OutputCatalog::Sources{};
   });
-  location.has_unreplicated_outputs = !pending_versions_.empty() || !pending_histories_.empty();
+  location.has_unreplicated_outputs =
+      !pending_versions_.empty() || !pending_histories_.empty() || !pending_stores_.empty();
   location.has_missing_outputs = !missing_versions_.empty() || has_missing_history_;
 }
 
 void OutputReplicator::replicate_outputs(ReplicatedStore& store, std::uint64_t position) {
   publisher_.sync_outputs();  // It may release the copies of delivered files.
+  publisher_.apply_program_changes();
   const bool is_leaving = find_pending_outputs(store, position);
   if (!replicator_) replicator_.emplace(context_.platform, store, context_.options, output_replicator_flag);
   Clock& clock = context_.platform.get_clock();
@@ -108,6 +115,9 @@ void OutputReplicator::replicate_outputs(ReplicatedStore& store, std::uint64_t p
   };
   for (const auto& [target, path] : pending_histories_) {
     if (may_continue()) replicate_history(target, path, position);
+  }
+  for (const RenamedStore& renamed_store : pending_stores_) {
+    if (may_continue()) replicate_renamed_store(renamed_store, position);
   }
   while (!pending_versions_.empty() && may_continue()) replicate_versions(position);
 }
@@ -222,6 +232,28 @@ void OutputReplicator::replicate_history(const Path& target, const std::string& 
   catalog_.mark_placed(*base);
   catalog_.begin_publication(*base);
   publisher_.add_unsynced_version(base, true);
+}
+
+void OutputReplicator::replicate_renamed_store(const RenamedStore& store, std::uint64_t position) {
+  OutputRecord record{.path = store.launch_path, .position = store.end_position - 1, .point_count = 1};
+  if (catalog_.has_copies(store.target, record.position)) return;  // The store has several names.
+  record.base_stamp = history::encode_stamp({});
+  PackWriter writer(*replicator_, position);
+  std::map<std::string, Path> members;
+  read_bytes_ = 0;
+  try {
+    members = list_members(store.directory, 0);
+    append_directory(writer, members, record);
+  } catch (const std::system_error& error) {  // The user or the program has moved the store.
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    members.clear();
+  }
+  PackTable packs;
+  insert_packs(packs, writer.finish_packs());
+  progress_.add_finished_bytes(read_bytes_);
+  if (members.empty()) return;
+  resolve_packs(record, packs);
+  publisher_.add_renamed_base(store, std::move(record), members);
 }
 
 }  // namespace reprise::output

@@ -23,7 +23,7 @@ class OutputReplicator {
  private:
   using VersionPointer = OutputCatalog::VersionPointer;
 
-  /// Updates the two lists of pending outputs. Returns whether this node is leaving the run.
+  /// Updates the lists of pending outputs. Returns whether this node is leaving the run.
   bool find_pending_outputs(storage::ReplicatedStore& store, std::uint64_t position);
   /// Whether this machine lacks `version`. Unless `is_held`, the file at its path may be an older version or another
   /// run's.
@@ -37,6 +37,8 @@ class OutputReplicator {
   /// Replicates the first of `pending_versions_`, as many as fill a few packs.
   void replicate_versions(std::uint64_t position);
   void replicate_history(const Path& target, const std::string& path, std::uint64_t position);
+  /// Its base is a version of the path of its appends, to which the program has given the store's names.
+  void replicate_renamed_store(const RenamedStore& store, std::uint64_t position);
 
   OutputContext& context_;
   OutputPublisher& publisher_;
@@ -46,7 +48,8 @@ class OutputReplicator {
   std::set<std::uint64_t> known_incarnations_;  ///< All listed versions were examined with these agents.
   std::deque<VersionPointer> pending_versions_;
   std::map<Path, std::string> pending_histories_;  ///< The paths, by target.
-  std::vector<VersionPointer> missing_versions_;   ///< Only the machine of an earlier node 0 has them.
+  std::vector<RenamedStore> pending_stores_;
+  std::vector<VersionPointer> missing_versions_;  ///< Only the machine of an earlier node 0 has them.
   bool has_missing_history_ = false;
   std::uint64_t read_bytes_ = 0;
 };
