@@ -8,8 +8,15 @@ Case: admin-live-backup-without-outputs-resumes. Known as a precondition, and sh
 
 **Cost.** A case that is built again at the same path with `cp -a` needs `touch` on its output directory, or `--accept-changed-program`.
 
-**What remains.** A backup without outputs that is restored at another path (restores-moved-backup-without-outputs-resumes) equals that new case, which restores-removed-outputs-are-no-backup demands to resume.
+## At another path
 
-The modification time of the empty directory could serve as a fingerprint, since `cp -a` keeps it. But the open case makes exactly the calls of a user who keeps a template of a case, clones it with `cp -a`,
-and continues a run there from a copy of its run directory. The two trees are equal in every byte and time, so any stop also refuses that user. The resume itself removes nothing, and the copies of
-published outputs are released, so it cannot restore them either.
+Case: restores-moved-backup-without-outputs-resumes. Such a backup looks like a new case with an older, empty directory, which restores-removed-outputs-are-no-backup demands to resume.
+
+**Fix.** `cp -a` and `tar` keep the directory's time, so that is a fingerprint. The log of publications has the time that each output directory had before the run, or its birth if the run has created it.
+Each node notes it before its first launch with an output there, since the staging of any node changes it.
+
+**Cost.** A user who clones a template with `cp -a`, runs it, and continues that run in a second clone has a tree that equals the backup in every byte and time. That was the reason to leave the bug open. But this user gets a refusal that names
+the remedy, and the other one got a case without its outputs. One note for each output directory, and every node opens the journal at its first output.
+
+**What remains.** A backup that was taken before the output directory existed (restores-backup-without-output-directory-resumes). Its tree is a run directory beside the inputs, which is exactly what a user has who continues
+a run in a new case. The only directory that could have evidence is the case's own, whose time the copy of the run directory sets.

@@ -1,6 +1,6 @@
 # A recovery repeated a task's update of a file
 
-Cases: appends-task-counter-repeats, appends-task-update-in-place-repeats, updates-task-files-are-exact, updates-locked-file-keeps-other-rows, and updates-large-file-repeats, which is open.
+Cases: appends-task-counter-repeats, appends-task-update-in-place-repeats, updates-task-files-are-exact, updates-locked-file-keeps-other-rows, updates-large-file-repeats, updates-uncopied-file-stops-repeat and updates-locked-counter-repeats.
 Known as a limit, and shown by a model acting as a tester.
 
 **Symptom.** A task read a file that is no output and wrote it again. After a recovery, a counter or a sum had some steps twice, with status 0. If the checkpoint had recorded the file as an input, the run stopped instead.
@@ -36,4 +36,31 @@ that uses the file in a later epoch restores it. That needs no lock, since tasks
 **Cost.** On a loaded machine, in three alternating runs of 3,000 Python tasks, one that rewrites a file took 639, 636 and 842 µs against 628, 774 and 699. One that updates it took 848, 1,010 and 1,123 µs against 848, 835 and 968.
 A node keeps up to four copies each of 64 files of 4 MiB. The path of a launch is unchanged.
 
-**What remains.** The files that are left alone, those beyond the limits, and a failure between a file's creation and its first update. An unlocked change by another job within 10 s of a task's is undone, and is then only in `replaced-files/`.
+## The restoration lost data, and was narrowed
+
+Found by a model acting as a tester: updates-parallel-restore-loses-writes, updates-lagging-node-loses-write, updates-lock-of-command-is-ignored, updates-resume-undoes-moved-file,
+updates-scratch-files-grow-journal, updates-reader-on-other-node-stops, and updates-mapped-file-stops-recovery, which is open.
+
+**Symptom.** Tasks that write their own records of one file had been repeated harmlessly. Now several nodes restored the file at once, or a copy lacked the write of a slower node, with status 0.
+Any file above 4 MiB, or with a lock, still had its updates repeated silently.
+
+**Cause.** The design assumed that tasks which use one file are ordered, and looked for signs of the opposite. For writes in place, unordered tasks are the rule.
+
+| Option | Result |
+| --- | --- |
+| Raise the limits, and stop beyond them | Built first. It passed its cases and left all these losses |
+| A lock for the restoration, and more signs of disorder | Not built. A task's permission to open and its first write are separate moments on separate machines, so a copy can always fall between them |
+| Never restore, and stop when a repeated task reads a later update | Exact, and the least code. But it stops core-recovery-accepts-own-changes, whose tasks refresh a cache, and which 0.7.0 completes |
+| That stop, and a restoration only if tasks have replaced the whole file each time | Chosen. Tasks that read a file and replace it have a race unless they are ordered, so the assumption holds |
+
+**Fix.** Every update leaves its position in the journal, like an append. A descriptor for reading and writing is deferred, so that its first read is reported. A write in place, a lock in any process of the task,
+a change out of order or a later change by something else only prevents the restoration, and the stop then applies. The read lease and the notes for scratch files are gone. The copies of a node share
+256 MiB. A mark tells other nodes that a task has read the file.
+
+**Cost.** A `rename` in the journal for each update. Updates in place or under a lock now stop a recovery even if they are idempotent, and so do writes through a mapping or a C stream, whose reads are not visible.
+With 0.7.0 they stopped it too, as a changed input, once a checkpoint had followed their first read. Three cases that expected a restoration or a repeat now expect the stop: appends-task-update-in-place-repeats,
+updates-locked-file-keeps-other-rows and the tester's updates-lock-of-command-is-ignored. updates-large-file-repeats and updates-task-files-are-exact now replace their files. The update in place of the former moved to updates-uncopied-file-stops-repeat.
+
+**What remains.** An unlocked change by another job within 10 s of a task's is undone, and is then only in `replaced-files/`. A repeated task finds a file that tasks have created after the checkpoint and not yet updated
+(updates-created-counter-repeats). Removing it at its first use would be exact for a counter. But a cache that whichever task comes first creates has no dependences, so a task of one node would remove it between
+another node's test and its `open`, and a stop would refuse every such cache.

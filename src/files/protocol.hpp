@@ -73,7 +73,6 @@ struct Caller {
   bool is_import = false;                             ///< Python's import system lists a directory.
   bool should_omit_outputs = false;                   ///< See UntrackedReads.
   bool is_untracked = false;                          ///< See UntrackedReads.
-  bool has_taken_lock = false;                        ///< The task has locked a file. See TaskUpdates.
   /// In a thread that a task has started: the first and the last position of the running tasks, all of which may use
   /// it.
   PositionRange running_positions{};
@@ -154,6 +153,7 @@ enum class Operation : std::uint8_t {
   /// A task sends data or a signal that may reach another process. `flags` is 1 if a task has created the channel, and
   /// `value` is 1 if code outside tasks has started a child.
   report_task_message,
+  report_lock,  ///< A task locks a file. See TaskUpdates.
   report_published_outputs,
   report_stalled_task,     ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
   report_stalled_launch,   ///< The same, but the issuing thread waits for tasks.
@@ -317,6 +317,8 @@ struct Counters {
   /// By the hash_file_id() of the program's files: the latest position at which one has changed while tasks were
   /// unfinished.
   std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
+  /// By the same hash: how far the program may have read a file, apart from the present offsets. See LaterChanges.
+  std::array<std::atomic<std::uint64_t>, change_index_count> read_ends;
   /// A process sets this after `unserved_path`, instead of starting that program in a container.
   std::atomic<bool> has_unserved_program;
   std::array<char, 256> unserved_path;

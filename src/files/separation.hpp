@@ -11,5 +11,7 @@ inline constexpr int separation_mask = 3 << 28;
 inline constexpr int precaution_flag = 1 << 30;
 /// In the same `flags`: the caller takes or releases a record lock for reading.
 inline constexpr int read_lock_flag = 1 << 27;
+/// In the same `flags`: libgfortran or HDF5 has opened the file, and writes all of it again if it starts at offset 0.
+inline constexpr int library_flag = 1 << 26;
 
 }  // namespace reprise::files

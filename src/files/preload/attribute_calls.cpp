@@ -62,6 +62,7 @@ void translate_time(auto& time, const FileStatus& expected) {
 /// Returns `result`, which is that of the call that has filled `status`. `descriptor` is -1 for a call on a path.
 int translate_status(int result, struct stat* status, int descriptor, FileStatus expected) {
   if (result != 0) return result;
+  record_read_end(descriptor, status->st_size);
   expected = complete_status(expected, status->st_nlink, status->st_mode, descriptor);
   std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
   status->st_nlink = count_visible_links(status->st_nlink, status->st_mode, expected);
@@ -75,6 +76,7 @@ int translate_status(int result, struct stat* status, int descriptor, FileStatus
 
 int translate_status(int result, struct statx* status, int descriptor, FileStatus expected) {
   if (result != 0) return result;
+  record_read_end(descriptor, status->stx_size);
   expected = complete_status(expected, status->stx_nlink, status->stx_mode, descriptor);
   const auto [device, inode] =
       translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});

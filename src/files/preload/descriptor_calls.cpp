@@ -32,8 +32,9 @@ bool update_deferred_descriptor(Operation operation, int descriptor, int extra_f
   const auto flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
   errno = previous_error;
   if (flags < 0 || (flags & O_ACCMODE) != O_RDONLY) return false;
-  if (const DescriptorKind kind = get_descriptor_kind(descriptor); kind.is_known && !kind.is_deferred) return false;
-  const ServerCall reply(operation, {descriptor}, flags | extra_flags);
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  if (kind.is_known && !kind.is_deferred) return false;
+  const ServerCall reply(operation, {descriptor}, flags | extra_flags | (kind.is_from_library ? library_flag : 0));
   if (reply.descriptor < 0) return false;
   follow_replacements();
   if (!redirect_descriptor(descriptor, reply.descriptor)) return false;
@@ -58,6 +59,14 @@ ssize_t call_reading(int descriptor, const Call& call) {
   report_first_read(descriptor);
   const ssize_t result = call();
   check_task_read(descriptor);
+  return result;
+}
+
+/// The same for a `call` that reads at `offset`.
+template <class Call>
+ssize_t call_reading_at(int descriptor, off_t offset, const Call& call) {
+  const ssize_t result = call_reading(descriptor, call);
+  if (result > 0 && offset >= 0) record_read_end(descriptor, offset + result);
   return result;
 }
 
@@ -168,7 +177,14 @@ void watch_first_read(int descriptor, bool is_watched) {
   }
 }
 
-void report_read(int descriptor) { update_deferred_descriptor(Operation::record_read, descriptor); }
+void report_read(int descriptor) {
+  // A lock or a write may have made the descriptor writable already.
+  if (const DescriptorKind kind = get_descriptor_kind(descriptor); kind.is_from_task && !kind.is_deferred) {
+    const ServerCall reply(Operation::record_read, {descriptor});
+  } else {
+    update_deferred_descriptor(Operation::record_read, descriptor);
+  }
+}
 
 bool make_writable(int descriptor, int extra_flags) {
   return update_deferred_descriptor(Operation::make_writable, descriptor, extra_flags);
@@ -192,7 +208,7 @@ ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  return call_reading(descriptor, [&] { return REPRISE_NEXT(pread)(descriptor, buffer, size, offset); });
+  return call_reading_at(descriptor, offset, [&] { return REPRISE_NEXT(pread)(descriptor, buffer, size, offset); });
 }
 REPRISE_ALIAS(pread64, pread);
 
@@ -204,12 +220,14 @@ ssize_t __pread_chk(int descriptor, void* buffer, size_t size, off_t offset,  //
 REPRISE_ALIAS(__pread64_chk, __pread_chk);
 
 ssize_t preadv(int descriptor, const iovec* parts, int part_count, off_t offset) {
-  return call_reading(descriptor, [&] { return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset); });
+  return call_reading_at(descriptor, offset,
+                         [&] { return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(preadv64, preadv);
 
 ssize_t preadv2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
-  return call_reading(descriptor, [&] { return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags); });
+  return call_reading_at(descriptor, offset,
+                         [&] { return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags); });
 }
 REPRISE_ALIAS(preadv64v2, preadv2);
 
@@ -218,6 +236,7 @@ ssize_t readv(int descriptor, const iovec* parts, int part_count) {
 }
 
 off_t lseek(int descriptor, off_t offset, int origin) noexcept {
+  if (origin != SEEK_CUR || offset < 0) prepare_seek(descriptor);
   if (origin == SEEK_SET || origin == SEEK_CUR) return REPRISE_NEXT(lseek)(descriptor, offset, origin);
   follow_replacements();
   const off_t result = REPRISE_NEXT(lseek)(descriptor, offset, origin);
@@ -406,6 +425,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   void* result = map_file();
   if (result == MAP_FAILED && errno == EACCES && make_writable(descriptor)) result = map_file();
   if (result == MAP_FAILED || (flags & MAP_ANONYMOUS) != 0) return result;
+  record_read_end(descriptor, offset + length);
   const bool is_shared = (flags & MAP_SHARED) != 0;
   if (is_shared && (protection & PROT_WRITE) != 0) {
     report_mapping(descriptor, result);

@@ -25,6 +25,12 @@ std::uint32_t hash_file(int descriptor) {
 
 bool is_from_program(DescriptorKind kind) { return kind.is_known && !kind.is_from_task; }
 
+/// Makes no system call.
+bool may_be_from_program(int descriptor) {
+  return DescriptorTable<Entry>::contains(descriptor) &&
+         is_from_program(std::bit_cast<DescriptorKind>(entries[descriptor].load().kind));
+}
+
 }  // namespace
 
 DescriptorKind get_descriptor_kind(int descriptor) {
@@ -61,12 +67,29 @@ int find_next_descriptor(FileId id, int descriptor) {
 }
 
 void check_task_read(int descriptor) {
-  if (!DescriptorTable<Entry>::contains(descriptor)) return;
+  if (!may_be_from_program(descriptor) || !is_in_task()) return;
   const Entry entry = entries[descriptor];
-  if (!is_from_program(std::bit_cast<DescriptorKind>(entry.kind)) || !is_in_task()) return;
   if (get_counters().change_positions[entry.file_hash % change_index_count] > describe_caller().position &&
       is_from_program(get_descriptor_kind(descriptor)))
     const ServerCall reply(Operation::check_task_read, {descriptor});
+}
+
+void record_read_end(int descriptor, std::uint64_t end) {
+  // The counters of a server have counted its reply.
+  if (!may_be_from_program(descriptor) || get_counters().generation == 0) return;
+  auto& read_end =
+      const_cast<Counters&>(get_counters()).read_ends[entries[descriptor].load().file_hash % change_index_count];
+  std::uint64_t last_end = read_end;
+  if (end <= last_end || !is_from_program(get_descriptor_kind(descriptor))) return;
+  while (end > last_end && !read_end.compare_exchange_weak(last_end, end)) {
+  }
+}
+
+void prepare_seek(int descriptor) {
+  if (!may_be_from_program(descriptor)) return;
+  const int previous_error = errno;
+  record_read_end(descriptor, std::max(syscall(SYS_lseek, descriptor, 0, SEEK_CUR), 0L));
+  errno = previous_error;
 }
 
 void share_with_task(int descriptor) {

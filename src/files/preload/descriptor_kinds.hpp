@@ -43,6 +43,10 @@ void index_descriptor(int descriptor);
 int find_next_descriptor(FileId id, int descriptor);
 /// Call this after a read. If a task has got what the program has written since its launch, the run restarts.
 void check_task_read(int descriptor);
+/// Call this for a use of the bytes or the size up to `end` that does not move the offset. See Counters::read_ends.
+void record_read_end(int descriptor, std::uint64_t end);
+/// Call this before the offset of `descriptor` may go back.
+void prepare_seek(int descriptor);
 /// Call this before a use of `descriptor` whose reads check_task_read() cannot follow.
 void share_with_task(int descriptor);
 /// Calls that for the descriptors which a new program of the calling task inherits.

@@ -47,6 +47,7 @@ int fclose(FILE* stream) {
 
 int fseek(FILE* stream, long offset, int origin) {
   follow_replacements();
+  prepare_seek(stream->_fileno);
   const int result = call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
   check_task_read(stream->_fileno);  // The call may read a block, or the size.
   return result;
@@ -54,7 +55,10 @@ int fseek(FILE* stream, long offset, int origin) {
 REPRISE_ALIAS(fseeko, fseek);
 REPRISE_ALIAS(fseeko64, fseek);
 
-int fsetpos(FILE* stream, const fpos_t* position) { return call_flushing(REPRISE_NEXT(fsetpos), stream, position); }
+int fsetpos(FILE* stream, const fpos_t* position) {
+  prepare_seek(stream->_fileno);
+  return call_flushing(REPRISE_NEXT(fsetpos), stream, position);
+}
 REPRISE_ALIAS(fsetpos64, fsetpos);
 
 void rewind(FILE* stream) {

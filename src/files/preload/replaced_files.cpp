@@ -161,6 +161,7 @@ void register_descriptor(int descriptor, const ServerCall& reply, const void* ca
 
 void transfer_file_id(int old_descriptor, int new_descriptor) {
   add_replacement(read_file_id(old_descriptor), new_descriptor);
+  set_descriptor_kind(new_descriptor, get_descriptor_kind(old_descriptor));
 }
 
 ino_t translate_inode(ino_t inode) {

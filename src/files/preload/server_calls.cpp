@@ -155,7 +155,7 @@ constinit const Counters zero_counters{};
 bool needs_server(Operation operation, int flags, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
   if ((operation >= Operation::record_read && operation <= Operation::find_replacement) ||
-      operation == Operation::report_position || operation == Operation::report_task_message)
+      (operation >= Operation::report_position && operation <= Operation::report_lock))
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   if (operation == Operation::locate && flags == X_OK && is_system_command(path)) return true;
@@ -169,7 +169,6 @@ std::atomic<int> task_thread_count;
 
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
-  request.caller.has_taken_lock = request.caller.position == lock_position;
   for (const std::uint64_t start_time = get_milliseconds();;) {
     reply.outcome = Outcome::done;
     reply.text[0] = '\0';
@@ -228,7 +227,9 @@ ThreadOrigin describe_new_thread(bool is_team_member) {
 const RuntimeHooks* get_runtime_hooks() { return runtime_hooks; }
 
 void record_lock() {
-  if (is_in_task()) lock_position = describe_caller().position;
+  if (!is_in_task()) return;
+  if (const std::uint64_t position = describe_caller().position; std::exchange(lock_position, position) != position)
+    const ServerCall reply(Operation::report_lock, {});
 }
 
 void set_thread_origin(const ThreadOrigin& origin) {

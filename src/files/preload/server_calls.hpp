@@ -30,9 +30,9 @@ struct ThreadOrigin {
 ThreadOrigin describe_new_thread(bool is_team_member);
 /// Of the running threads that tasks have started, other than OpenMP's.
 extern std::atomic<int> task_thread_count;
-/// A new thread calls this first.
-/// Call this before the calling thread locks a file. See Caller::has_taken_lock.
+/// Call this before the calling thread locks a file. See Operation::report_lock.
 void record_lock();
+/// A new thread calls this first.
 void set_thread_origin(const ThreadOrigin& origin);
 
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.

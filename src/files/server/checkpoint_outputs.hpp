@@ -91,7 +91,8 @@ class CheckpointOutputs {
   PathUsages& usages_ = view_.get_usages();
   OutputResolver& output_resolver_ = view_.get_output_resolver();
   RealFiles& real_files_;
-  PublicationLog publication_log_{journal_, options_.working_directory, [this] { return list_checkpoints(); }};
+  PublicationLog publication_log_{journal_, view_.get_path_notes(), options_.working_directory,
+                                  [this] { return list_checkpoints(); }};
   std::uint64_t first_checkpoint_position_ = max_position;
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.

@@ -31,10 +31,6 @@ std::uint64_t DirectoryAttributes::get_key(const std::string& path) const {
   return XXH3_64bits(name.data(), name.size());
 }
 
-std::string DirectoryAttributes::get_time_note_name(const std::string& path) const {
-  return view_.get_note_name("time", path + "/.");
-}
-
 // The journal's entries precede the changes, so they are read after the real directory.
 const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
   const std::string& path = directory.path;
@@ -44,7 +40,7 @@ const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
   if (directory.source == FileSource::original) {
     const int error = access(path.c_str(), W_OK) != 0 ? errno : 0;
     time = read_directory_time(path);
-    if (const auto first_time = journal_.read_note(get_time_note_name(path))) time = *first_time;
+    if (const auto first_time = view_.get_path_notes().find_first_time(path)) time = first_time;
     journal_.read_new_entries(path);
     const FileAttributes* first = journal_.find_first_attributes(get_key(path));
     mode_t mode = first != nullptr ? first->mode : directory.mode;
@@ -121,7 +117,7 @@ void DirectoryAttributes::keep_time(const std::string& directory) {
   const bool is_first_change = !times_.contains(directory) && !overlay_.contains(directory);
   if (const auto time =
           is_first_change && view_.get_role().is_executing ? read_directory_time(directory) : std::nullopt)
-    journal_.try_write_note(get_time_note_name(directory), *time);
+    view_.get_path_notes().record_first_time(directory, *time);
   times_[directory] = get_file_time();
 }
 

@@ -47,7 +47,6 @@ class DirectoryAttributes {
   /// Whether the program has removed or renamed an original directory at `path`.
   [[nodiscard]] bool has_replaced_original(const std::string& path) const;
   [[nodiscard]] std::uint64_t get_key(const std::string& path) const;
-  [[nodiscard]] std::string get_time_note_name(const std::string& path) const;
 
   FileView& view_;
   VersionJournal& journal_ = view_.get_journal();

@@ -66,8 +66,19 @@ void repeat_listing(FileView& view, const FileState& directory, const Caller& ca
     const auto later_changes = overlay.list_descendants(directory.path + '/' + name);
     return later_changes.begin() != later_changes.end();
   };
-  view.get_records().get_repeated_inputs().repeat_listing(
-      directory.path, caller, !role.is_executing && first_names != nullptr, holds_changes, original_names, entries);
+  RepeatedInputs& repeated_inputs = view.get_records().get_repeated_inputs();
+  const auto may_hide = [&](const std::string& name) {
+    return !holds_changes(name) && !repeated_inputs.is_changed_by_run(directory.path + '/' + name);
+  };
+  if (caller.scope == Scope::program && !caller.is_import) {
+    for (const std::string& name :
+         view.get_later_changes().repeat_listing(directory.path, caller.position, original_names, may_hide)) {
+      original_names.erase(name);
+      entries.erase(name);
+    }
+  }
+  repeated_inputs.repeat_listing(directory.path, caller, !role.is_executing && first_names != nullptr, holds_changes,
+                                 original_names, entries);
   if (caller.scope == Scope::task) return;
   // A repeat makes the program's own changes again, so they need no new entry.
   const auto is_covered = [&](const std::string& name) {
@@ -138,7 +149,9 @@ std::map<std::string, FileKind> list_entries(FileView& view, const FileState& di
           access.caller.scope != Scope::program ? find_output_kind(view, path, access) : std::nullopt;
       kind = declared_kind ? *declared_kind : view.resolve_entry(directory, name, access).kind;
     }
-    if (kind != FileKind::absent && !overlay.contains(path) && !view.is_direct(path)) original_names.insert(name);
+    // A fast-forward runs no task, so their files are originals there.
+    const bool is_original = !overlay.contains(path) || (!is_task && overlay.has_source(path, FileSource::task));
+    if (kind != FileKind::absent && is_original && !view.is_direct(path)) original_names.insert(name);
   }
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
   if (access.caller.scope == Scope::runtime || access.caller.is_untracked) return entries;

@@ -141,6 +141,9 @@ std::uint64_t read_inode(const std::string& path) {
 
 bool is_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0; }
 bool is_exclusive(int flags) { return (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL); }
+bool may_only_read(const FileState& file, int flags) {
+  return file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+}
 
 /// Throws the errors of open(2) that follow from the kind of `file`, which is not direct.
 OpenRoute select_route(const FileState& file, bool has_trailing_slash, int flags, const Access& access) {
@@ -156,8 +159,7 @@ OpenRoute select_route(const FileState& file, bool has_trailing_slash, int flags
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (!is_writing(flags) && (file.exists() || (is_task(access) && file.source == FileSource::output)))
     return OpenRoute::read;
-  const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
-  if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program)))
+  if (may_only_read(file, flags) && (file.is_versioned() || (is_task(access) && file.source == FileSource::program)))
     return OpenRoute::deferred;
   return is_task(access) ? OpenRoute::task_write : OpenRoute::program_write;
 }
@@ -172,7 +174,7 @@ bool is_own_executable(const std::string& path) {
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
   FileState file = view_.resolve_path(path, should_follow, access);
-  if (!is_task(access)) return file;
+  if (!is_task(access)) return file.exists() ? file : recall_task_file(std::move(file), access);
   if (is_task_writable(file) && task_updates_.undo_updates(file.path))
     file = view_.resolve_path(path, should_follow, access);
   if (file.is_outdated || attributes_.has_changed_since(file, access.caller.position))
@@ -182,9 +184,22 @@ FileState FileCalls::resolve_path(const std::string& path, bool should_follow, c
   return file;
 }
 
+FileState FileCalls::recall_task_file(FileState file, const Access& access) {
+  const std::uint64_t position = access.caller.position;
+  if (access.caller.scope != Scope::program || is_direct(file) || editor_.get_end_position(file.path) > position)
+    return file;
+  const std::optional<std::uint64_t> size = view_.get_task_file_uses().find_removed_size(file.path, position);
+  if (!size) return file;
+  file = {
+      {FileKind::regular, get_default_mode(FileKind::regular), *size}, file.path, FileSource::original, "", file.path};
+  create_placeholder(file.location = editor_.get_private_files().allocate_location(), file);
+  static_cast<FileAttributes&>(file) = read_attributes(file.location);
+  return file;
+}
+
 FileState FileCalls::hide_appended_data(FileState file, const Access& access) {
   if (access.caller.scope != Scope::program || !view_.is_input(file)) return file;
-  const std::optional<Fingerprint> prefix = view_.get_records().find_read_prefix(file);
+  const std::optional<Fingerprint> prefix = view_.get_later_changes().find_read_prefix(file);
   if (!prefix) return file;
   const Descriptor content = open_location(file, O_RDONLY);
   file.size = prefix->size;
@@ -197,6 +212,26 @@ FileState FileCalls::hide_appended_data(FileState file, const Access& access) {
   }
   file.location = location;
   return file;
+}
+
+std::vector<std::pair<int, std::string>> FileCalls::reveal_appended_data(
+    const LaterChanges::ListOpenFiles& list_open_files) {
+  std::vector<std::pair<int, std::string>> reopened_files;
+  const std::vector<OpenFile> open_files = prefix_locations_.empty() ? std::vector<OpenFile>() : list_open_files();
+  for (const auto& [path, location] : prefix_locations_) {
+    const FileId prefix_id = read_file_id(location);
+    for (const OpenFile& open_file : open_files) {
+      if (open_file.id != prefix_id) continue;
+      const FileState file = view_.find_original(path);
+      view_.get_later_changes().continue_reading(file, open_file.descriptor >= 0 && file.location == path);
+      reopened_files.emplace_back(open_file.descriptor, path);
+      const Descriptor descriptor = open_location(file, O_PATH);
+      copies_.add_reader(file, descriptor);
+      read_files_[read_file_id(path)] = file;
+      if (deferred_files_.contains(prefix_id)) deferred_files_[read_file_id(path)] = file;
+    }
+  }
+  return reopened_files;
 }
 
 FileState FileCalls::resolve_name(const std::string& path, const Access& access) {
@@ -266,6 +301,7 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
     return reply_directly(file);
   }
   view_.get_task_states().forget_absence(file.path);
+  view_.get_path_notes().record_task_creation(file);
   // The removal or the replacement of a directory fails unless it is empty.
   if (std::error_code ignored; !file.is_directory() || fs::is_empty(file.path, ignored))
     view_.get_records().get_repeated_inputs().record_task_change(file);
@@ -285,9 +321,9 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
 
 FileReply FileCalls::prepare_task_write(const FileState& file, int flags, const Access& access) {
   const Change change = (flags & O_TRUNC) != 0    ? Change::rewrite
-                        : (flags & O_APPEND) != 0 ? Change::append
+                        : (flags & O_APPEND) != 0 ? Change::open_write
                                                   : Change::in_place;
-  if (is_task_writable(file)) task_updates_.prepare_change(file, access.caller, change);
+  if (is_task_writable(file)) task_updates_.prepare_change(file, access.caller.position, change);
   FileReply reply = prepare_direct_change(file);
   reply.is_task_file = !is_direct(file);
   if (!reply.is_task_file) return reply;
@@ -305,7 +341,7 @@ bool FileCalls::record_later_task(const std::string& descriptor_path, std::uint6
   if (!overlay_.has_source(path, FileSource::task)) return false;
   const FileState file{read_attributes(path), path};
   const bool is_at_end = std::cmp_equal(read_offset(descriptor_path), file.size);
-  task_updates_.prepare_change(file, access.caller, is_at_end && file.size != 0 ? Change::append : Change::open_write);
+  task_updates_.prepare_change(file, access.caller.position, Change::open_write);
   if (!is_at_end) return true;  // A write at a given offset is the same in a repeat.
   previous_position == unknown_writer
       ? task_appends_.record_append(path, access.caller.position)
@@ -395,7 +431,11 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
   if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags, access);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) record_lookup(view_, file, access);
-  const OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
+  OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
+  // Only a deferred descriptor reports its first read.
+  if (route == OpenRoute::task_write && may_only_read(file, flags) &&
+      task_updates_.has_later_update(file.path, access.caller.position))
+    route = OpenRoute::deferred;
   if (route >= OpenRoute::read && is_task(access) && file.exists()) editor_.announce_task_read(file, access.caller);
   if (route >= OpenRoute::deferred) check_file_is_writable(file);
   switch (route) {
@@ -408,7 +448,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     case OpenRoute::read:
       return open_for_reading(hide_appended_data(file, access), flags, access);
     case OpenRoute::deferred:
-      return open_deferred(file, flags, access);
+      return open_deferred(hide_appended_data(file, access), flags, access);
     case OpenRoute::program_write:
       return open_for_program(file, flags, mode, access);
     case OpenRoute::task_write:
@@ -432,8 +472,8 @@ FileReply FileCalls::open_fifo(const FileState& file, int flags, const Access& a
 }
 
 FileReply FileCalls::open_for_reading(const FileState& file, int flags, const Access& access) {
+  if (is_task(access) && is_task_writable(file)) task_updates_.record_read(file, access.caller.position);
   const FileState content = record_read(view_, file, access);
-  if (is_task(access)) task_updates_.record_read(file.path);
   Descriptor descriptor = is_task(access) && file.source == FileSource::output
                               ? open_output(content, flags)
                               : open_visible_content(content, flags, is_task(access));
@@ -652,7 +692,7 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
   if (entry == read_files_.end() || is_task(access)) return {};
   const bool is_lock = separation != Separation::attributes;
   if (is_lock && role_.is_writer()) return {};  // Its lock also excludes other jobs.
-  const FileState file = find_open_file(entry->second, access);
+  const FileState file = hide_appended_data(find_open_file(entry->second, access), access);
   if (!file.is_versioned() || file.kind != FileKind::regular) return {.value = 1};
   PrivateFiles& private_files = editor_.get_private_files();
   const std::uint64_t key = view_.get_content_key(file);
@@ -711,7 +751,7 @@ void FileCalls::keep_deferred_files() {
 FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, const Access& access) {
   const auto deferred = deferred_files_.find(read_file_id(descriptor_path));
   if (deferred == deferred_files_.end()) return {};
-  FileState file = find_open_file(deferred->second, access);
+  FileState file = hide_appended_data(find_open_file(deferred->second, access), access);
   if (file.path.empty() && deferred->second.is_versioned()) {  // The program has removed or replaced it.
     file = deferred->second;
     if (role_.is_writer()) keep_deferred_content(file, descriptor_path);
@@ -719,6 +759,7 @@ FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, co
     view_.resolve_version(file, false, access);
   }
   file.linked_path = deferred->second.linked_path;
+  if (is_task(access) && is_task_writable(file)) task_updates_.record_read(file, access.caller.position);
   if (file.is_versioned() && file.exists()) open_content(record_read(view_, file, access), O_PATH);
   return {};
 }
@@ -741,11 +782,13 @@ FileReply FileCalls::replace_deferred_descriptor(FileId id, int flags, std::int6
   // Fortran appends by a seek to the end, and rewrites a file from its start.
   if ((flags & (precaution_flag | read_lock_flag)) != 0) offset = -1;
   const int append_flag = std::cmp_equal(offset, file.size) ? O_APPEND : 0;
-  flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag)) | O_RDWR;
+  const bool is_rewrite = offset == 0 && append_flag == 0;
+  if (is_rewrite && (flags & library_flag) != 0 && is_task(access)) task_updates_.forget_updates(file.path);
+  flags = (flags & ~(O_ACCMODE | precaution_flag | read_lock_flag | library_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (!is_task(access)) return open_for_writing(file, flags, 0, access);
   const FileReply reply = prepare_task_write(file, flags | append_flag, access);
-  if (reply.is_task_file && offset == 0 && append_flag == 0) task_appends_.prepare_truncation(file.path);
+  if (reply.is_task_file && is_rewrite) task_appends_.prepare_truncation(file.path);
   return {.descriptor = open_path(reply.text, flags), .is_task_file = reply.is_task_file};
 }
 
@@ -1000,11 +1043,13 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
                                                                 : EINVAL);
   if (is_direct(file)) return {.outcome = Outcome::direct, .text = path.ends_with('/') ? file.path + '/' : file.path};
   if (path.ends_with('/') && !file.is_directory()) throw_errno(ENOTDIR);
-  if (is_task(access) && is_task_writable(file)) task_updates_.prepare_change(file, access.caller, Change::removal);
+  if (is_task(access) && is_task_writable(file))
+    task_updates_.prepare_change(file, access.caller.position, Change::removal);
   if (is_task(access)) return prepare_direct_change(file, true);
   if (file.is_directory() != ((flags & AT_REMOVEDIR) != 0)) throw_errno(file.is_directory() ? EISDIR : ENOTDIR);
   if (file.is_directory() && !list_entries(view_, file, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(file);
+  view_.get_task_file_uses().record_removal(file, access.caller.position);
   editor_.remove_entry(file, access);
   return {};
 }
@@ -1020,8 +1065,9 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
     if (source.is_directory()) view_.get_records().get_repeated_inputs().record_task_change(source);
-    if (is_task_writable(source)) task_updates_.prepare_change(source, access.caller, Change::removal);
-    if (is_task_writable(destination)) task_updates_.prepare_change(destination, access.caller, Change::rewrite);
+    if (is_task_writable(source)) task_updates_.prepare_change(source, access.caller.position, Change::removal);
+    if (is_task_writable(destination))
+      task_updates_.prepare_change(destination, access.caller.position, Change::rewrite);
     prepare_direct_change(source, true);
     // `mv FILE DIRECTORY` tries this first, and it fails.
     if (is_direct(source) || source.is_directory() || !destination.is_directory()) prepare_direct_change(destination);

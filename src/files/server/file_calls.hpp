@@ -71,6 +71,9 @@ class FileCalls {
   FileReply make_writable(const std::string& descriptor_path, int flags, const Access& access);
   /// For a checkpoint. Keeps the outputs that the program has open as deferred descriptors, and may read after it.
   void keep_deferred_files();
+  /// For the end of a fast-forward. Returns the descriptors that it has on the earlier content of grown inputs, each
+  /// with the path at which it must continue.
+  std::vector<std::pair<int, std::string>> reveal_appended_data(const LaterChanges::ListOpenFiles& list_open_files);
 
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
@@ -100,9 +103,11 @@ class FileCalls {
   /// Returns the original or the output that the program has opened for reading as `descriptor_path`, or null.
   const FileState* find_read_file(const std::string& descriptor_path);
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
-  /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
-  /// See InputRecords::find_read_prefix(). The result is for reading only.
+  /// Returns the absent `file`, or a placeholder if it is a task's that the writer has removed at this position.
+  FileState recall_task_file(FileState file, const Access& access);
+  /// See LaterChanges::find_read_prefix(). The result is for reading only.
   FileState hide_appended_data(FileState file, const Access& access);
+  /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
   FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   /// The inode number that a look-up of the entry `name` of `directory` shows. It records and awaits nothing.

@@ -142,12 +142,6 @@ bool share_memory(pid_t pid, pid_t other_pid) {
   });
 }
 
-std::set<FileId> list_open_ids(pid_t pid) {
-  std::set<FileId> ids;
-  for (const OpenFile& file : list_open_files(pid, pid)) ids.insert(file.id);
-  return ids;
-}
-
 std::string extend_inherited_variable(const char* name, const std::string& value) {
   const char* inherited = std::getenv(name);
   return inherited == nullptr ? fmt::format("{}={}", name, value) : fmt::format("{}={}:{}", name, inherited, value);
@@ -261,10 +255,19 @@ void FileServer::serve_requests() {
     perform_maintenance();
     // Only a fast-forward installs its copies.
     const bool needs_space = !role_.is_executing && editor_.get_private_files().has_copies();
-    timeout = needs_space || copies_.has_published_prefixes() || records_.has_open_inputs()
+    timeout = needs_space || copies_.has_published_prefixes() || later_changes_.has_open_inputs()
                   ? maintenance_interval_milliseconds
                   : -1;
   }
+}
+
+std::vector<OpenFile> FileServer::list_program_files() const {
+  return list_open_files(program_pid_, view_.get_issuing_pid());
+}
+
+void FileServer::publish_evidence(std::uint64_t position) {
+  if (role_.is_writer() && !role_.is_sequential)
+    later_changes_.publish_evidence(position, [this] { return list_program_files(); });
 }
 
 void FileServer::check_unserved_program() const {
@@ -282,7 +285,7 @@ void FileServer::perform_maintenance() {
     repeated_epochs_.record_command();
     copies_.publish_original_sizes();
     const auto now = std::chrono::steady_clock::now();
-    if (records_.has_open_inputs()) records_.record_closures(std::bind_front(list_open_ids, program_pid_));
+    if (later_changes_.has_open_inputs()) later_changes_.record_closures([this] { return list_program_files(); });
     if (kept_checkpoints.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
@@ -517,6 +520,9 @@ FileReply FileServer::handle_request(Request request) {
       return {};
     case Operation::report_position:
       return {};
+    case Operation::report_lock:
+      calls_.get_task_updates().record_lock(caller.position);
+      return {};
     case Operation::report_task_message:
       if (request.pid == view_.get_issuing_pid()) record_task_message(request);
       return {};
@@ -549,7 +555,7 @@ FileReply FileServer::handle_runtime_request(const Request& request) {
       base_directory_.expect_directory(request.paths[0]);
       records_.expect_records(read_peer_file(request.pid, request.directories[0]), request.value, request.flags != 0,
                               request.flags == 2,
-                              std::bind_front(&TaskUpdates::can_undo_updates, &calls_.get_task_updates()));
+                              std::bind_front(&TaskUpdates::is_updated_by_tasks, &calls_.get_task_updates()));
       return {};
     case Operation::start_execution:
       return start_execution(request);
@@ -783,6 +789,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {};
     case Operation::report_checkpoint:
       if (request.flags == 0) calls_.keep_deferred_files();
+      if (request.flags == 0) publish_evidence(request.value);
       if (request.flags != 0 && checkpoint_outputs_.is_from_other_machine({request.value, request.size}))
         outputs_.add_declared_outputs();
       if (request.flags == 0) view_.get_history_stores().get_snapshots().add_checkpoint(request.value);
@@ -958,16 +965,21 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (role_.has_rank_zero && outputs_.has_histories()) outputs_.add_declared_outputs();
   view_.get_history_stores().restore_stores();
   if (role_.has_rank_zero) view_.get_history_stores().forget_moved_stores();
+  std::string reopened_files;
+  const auto reopen_files = [&](const std::vector<std::pair<int, std::string>>& files) {
+    for (const auto& [descriptor, path] : files) reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
+  };
+  reopen_files(calls_.reveal_appended_data([this] { return list_program_files(); }));
   view_.start_execution(request.caller.position);
-  if (!role_.has_rank_zero || view_.get_usages().get_entries().empty()) return {.descriptor = create_memory_file({})};
+  if (!role_.has_rank_zero || view_.get_usages().get_entries().empty())
+    return {.descriptor = create_memory_file(reopened_files)};
   outputs_.add_declared_outputs();
   is_installing_ = true;
-  std::string reopened_files;
-  for (const auto& [descriptor, path] : editor_.install_changes(list_open_files(program_pid_, request.pid)))
-    reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
+  reopen_files(editor_.install_changes(list_open_files(program_pid_, request.pid)));
   attributes_.install_changes();
   is_installing_ = false;
   outputs_.publish_predicated_kinds(true);
+  if (records_.is_resume()) publish_evidence(role_.start_position);
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
   throw_disk_error(error.code().value(),

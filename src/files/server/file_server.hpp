@@ -80,6 +80,9 @@ class FileServer {
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   /// Throws Error if Counters::has_unserved_program is set.
   void check_unserved_program() const;
+  [[nodiscard]] std::vector<OpenFile> list_program_files() const;
+  /// See LaterChanges.
+  void publish_evidence(std::uint64_t position);
   void perform_maintenance();
   void apply_next_role();
   /// See Operation::report_task_message.
@@ -158,6 +161,7 @@ class FileServer {
   TaskOutputs outputs_{view_, editor_, attributes_, *counters_};
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
+  LaterChanges& later_changes_ = view_.get_later_changes();
   RepeatedEpochs repeated_epochs_{view_};
   BaseDirectory base_directory_{view_};
   FileChannels channels_;

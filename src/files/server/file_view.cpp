@@ -238,6 +238,10 @@ VisibleTime FileView::add_last_write(VisibleTime visible_time, std::uint64_t ino
   return write.inode == inode && time > visible_time.time ? VisibleTime{time, write.coarse_time, time} : visible_time;
 }
 
+void FileView::forget_last_write(std::uint64_t inode) {
+  counters_.write_times[inode % change_index_count].inode.compare_exchange_strong(inode, 0);
+}
+
 VisibleTime FileView::get_visible_time(const FileState& file) const {
   constexpr std::int64_t max_clock_offset = 60 * nanoseconds_per_second;  // A task has set any later time.
   const auto [time, min_real_time, max_real_time] = has_visible_times_ ? file.visible_time : VisibleTime{};
@@ -325,6 +329,15 @@ bool FileView::adopt_task_directory(FileState& file, const FileAttributes& attri
   return true;
 }
 
+bool FileView::must_miss_file(const std::string& path, const Caller& caller) {
+  if (role_.is_executing)
+    return !caller.is_untracked &&
+           records_.get_log().has_unrepeated_miss(path, caller.position, !options_.has_other_machines());
+  // The records of the checkpoint arrive only when the program creates its runtime.
+  return records_.was_absent(path, caller.position) ||
+         (caller.position == 0 && (later_changes_.is_added_file(path) || path_notes_.is_created_by_task(path)));
+}
+
 bool FileView::resolve_real_file(FileState& file, const Access& access) {
   const std::string& path = file.first_path;
   FileAttributes attributes = read_attributes(path);
@@ -345,11 +358,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
     }
   }
   if (access.caller.scope == Scope::program && attributes.exists() && is_input(file) &&
-      (role_.is_executing
-           ? !access.caller.is_untracked && records_.get_log().has_unrepeated_miss(path, access.caller.position)
-           : records_.was_absent(path, access.caller.position))) {
+      must_miss_file(path, access.caller))
     attributes = {};
-  }
   // No output is a symbolic link. The program has put this one at its path later.
   if (const auto versions = journal_.get_versions().find(path);
       attributes.kind == FileKind::symlink && file.source == FileSource::output &&

@@ -5,11 +5,13 @@
 
 #include "files/server/history_stores.hpp"
 #include "files/server/input_records.hpp"
+#include "files/server/later_changes.hpp"
 #include "files/server/output_resolver.hpp"
 #include "files/server/overlay.hpp"
 #include "files/server/path_histories.hpp"
 #include "files/server/path_notes.hpp"
 #include "files/server/path_usages.hpp"
+#include "files/server/task_file_uses.hpp"
 #include "files/server/task_states.hpp"
 #include "files/server/untracked_paths.hpp"
 #include "files/server/view_options.hpp"
@@ -47,6 +49,8 @@ class FileView {
   PathUsages& get_usages() { return usages_; }
   TaskStates& get_task_states() { return task_states_; }
   InputRecords& get_records() { return records_; }
+  LaterChanges& get_later_changes() { return later_changes_; }
+  TaskFileUses& get_task_file_uses() { return task_file_uses_; }
   PathHistories& get_histories() { return histories_; }
   HistoryStores& get_history_stores() { return history_stores_; }
   UntrackedPaths& get_untracked_paths() { return untracked_paths_; }
@@ -91,6 +95,8 @@ class FileView {
                                                 std::int64_t max_real_time = INT64_MAX) const;
   /// Returns the VisibleTime of the program's file with `inode`, which was `visible_time` before its last write.
   [[nodiscard]] VisibleTime add_last_write(VisibleTime visible_time, std::uint64_t inode) const;
+  /// The overlay has the result of add_last_write() for `inode`, and is about to change it.
+  void forget_last_write(std::uint64_t inode);
   /// The translation that applies to the modification time of `file`.
   [[nodiscard]] VisibleTime get_visible_time(const FileState& file) const;
   /// This process no longer knows which of its launches has written each output, and so shows the real times.
@@ -123,6 +129,8 @@ class FileView {
   /// A task must find a directory that one of another node or epoch has created, since its mkdir() acts on the real
   /// path. Returns whether that applies to `file`, whose real `attributes` the program does not see yet.
   bool adopt_task_directory(FileState& file, const FileAttributes& attributes, const Access& access);
+  /// Whether code outside tasks repeats a look-up at which the existing original `path` was absent.
+  bool must_miss_file(const std::string& path, const Caller& caller);
   /// Returns false if the journal has got an entry for the file meanwhile.
   bool resolve_real_file(FileState& file, const Access& access);
 
@@ -131,11 +139,13 @@ class FileView {
   ViewRole role_;
   VersionJournal journal_;
   InputRecords records_;
+  LaterChanges later_changes_{*this, counters_};
   PathHistories histories_{*this};
   Overlay overlay_;
   PathUsages usages_;
   UntrackedPaths untracked_paths_;
   TaskStates task_states_{options_.private_directory};
+  TaskFileUses task_file_uses_{*this};
   PathNotes path_notes_{*this};
   OutputResolver output_resolver_;
   HistoryStores history_stores_;

@@ -76,32 +76,6 @@ void InputLog::add_read(const std::string& path, const Fingerprint& fingerprint)
   write_entry(EntryType::read, {fingerprint.size, fingerprint.hash, time, fingerprint.token}, path);
 }
 
-void InputLog::add_closure(const std::string& path) {
-  start_epoch();
-  if (closed_paths_.try_emplace(path, false).second && !get_own_history(path).is_closed)
-    write_entry(EntryType::closure, {}, path);
-}
-
-void InputLog::add_opening(const std::string& path) {
-  // A fast-forward repeats the openings before the closure.
-  if (!role_.is_executing || (!closed_paths_.contains(path) && !get_history(path).is_closed)) return;
-  start_epoch();
-  if (!std::exchange(closed_paths_[path], true) && !get_own_history(path).is_reopened)
-    write_entry(EntryType::reopening, {}, path);
-}
-
-std::optional<Fingerprint> InputLog::find_closed_read(const std::string& path) {
-  if (read_change_time(path) <= options_.start_time) return std::nullopt;
-  // A follower may start during the epoch that has closed the file.
-  if (role_.is_follower && !follower_histories_) {
-    follower_histories_.emplace();
-    for (const std::string& directory : options_.readable_directories)
-      load_directory(directory, max_position, *follower_histories_);
-  }
-  const History& history = role_.is_follower ? (*follower_histories_)[path] : get_history(path);
-  return history.is_closed && !history.is_reopened ? history.fingerprint : std::nullopt;
-}
-
 void InputLog::write_lookup(const std::string& path, bool exists) {
   auto& [positions, repeat_count, offset, start_time] = lookups_[path][exists];
   // A repeat of look-ups that always had this result adds nothing, unless it ends a wait.
@@ -110,10 +84,10 @@ void InputLog::write_lookup(const std::string& path, bool exists) {
   const bool has_one_result = logged[!exists].first == max_position && opposite.repeat_count == 0;
   if (!offset && has_one_result && logged[exists].contains(positions.first) &&
       logged[exists].contains(positions.last) &&
-      (positions.last != logged[exists].last || !positions.is_wait ||
-       (logged[exists].is_wait && positions.miss_count <= logged[exists].miss_count)))
+      (positions.last != logged[exists].last ||
+       ((logged[exists].is_wait || !positions.is_wait) && positions.miss_count <= logged[exists].miss_count)))
     return;
-  const std::uint64_t wait_code = positions.is_wait ? positions.miss_count + 1 : 0;
+  const std::uint64_t wait_code = 2 * positions.miss_count + (positions.is_wait ? 1 : 0);
   offset = write_entry(EntryType::lookup, {exists, positions.first, positions.last, wait_code}, path, "", offset);
   if (opposite.repeat_count != 0 && !opposite.offset) write_lookup(path, !exists);
 }
@@ -136,17 +110,18 @@ std::uint64_t InputLog::add_lookup(const std::string& path, bool exists, const C
   } else if (caller.position != positions.last || positions.miss_count == 0) {
     return caller.position == positions.last ? repeat_count : 0;
   }
-  const bool is_short_wait = positions.is_wait && now - start_time < max_repeated_wait;
-  positions.miss_count = is_short_wait && !is_task && !exists ? repeat_count : 0;
+  const bool is_long_wait = positions.is_wait && now - start_time >= max_repeated_wait;
+  positions.miss_count = !is_long_wait && !is_task && !exists ? repeat_count : 0;
   write_lookup(path, exists);
   return repeat_count;
 }
 
-bool InputLog::has_unrepeated_miss(const std::string& path, std::uint64_t position) {
+bool InputLog::has_unrepeated_miss(const std::string& path, std::uint64_t position, bool has_all_logs) {
   const History& history = get_history(path);
   const auto& [absent, present] = history.lookups;
-  if (absent.miss_count == 0 || absent.last != position || present.first != max_position || history.is_changed_by_run)
-    return false;
+  if (!absent.contains(position) || present.first <= position || history.is_changed_by_run) return false;
+  if (position != absent.last) return has_all_logs;
+  if (absent.miss_count == 0 || (!absent.is_wait && !has_all_logs)) return false;
   start_epoch();
   const Lookup& repeat = lookups_[path][0];
   // A repeat that depends on the clock may make fewer look-ups, and then wait for the file in another way.
@@ -214,9 +189,9 @@ void InputLog::load_entries(const std::string& log_path, Histories& histories) {
         Interval& positions = history.lookups[exists];
         if (numbers[2] > positions.last) positions = {positions.first, numbers[2]};
         positions.first = std::min(positions.first, numbers[1]);
-        if (numbers[2] != positions.last || numbers[3] == 0) break;
-        positions.is_wait = true;
-        positions.miss_count = std::max(positions.miss_count, numbers[3] - 1);
+        if (numbers[2] != positions.last) break;
+        positions.is_wait |= numbers[3] % 2 != 0;
+        positions.miss_count = std::max(positions.miss_count, numbers[3] / 2);
         break;
       }
       case EntryType::link:
@@ -229,12 +204,6 @@ void InputLog::load_entries(const std::string& log_path, Histories& histories) {
         if (auto& listings = history.listings[numbers[0]]; numbers[2] >= listings.size()) listings.push_back(names);
         break;
       }
-      case EntryType::closure:
-        history.is_closed = true;
-        break;
-      case EntryType::reopening:
-        history.is_reopened = true;
-        break;
       case EntryType::change:
         history.is_changed_by_run = true;
     }

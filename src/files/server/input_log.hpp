@@ -37,11 +37,13 @@ class InputLog {
     excluded,    ///< A task has changed the path, or a directory above it.
     appeared,    ///< A process has found no file at the path, and later one.
     task_files,  ///< Tasks have created files in the directory that have no Mark::excluded.
-    task_input,  ///< A task has read or found the file.
+    task_input,  ///< A task has read or found the file. The value identifies the version.
     awaited,     ///< A task may have waited for the file to appear or to go.
-    listed,      ///< See merge_task_listing().
+    listed,      ///< A task has listed the directory. The value identifies the names. See merge_task_listing().
     started,     ///< See share_start_time().
-    created      ///< The first change of the path by a task has created it. The value is the position of that task.
+    created,     ///< The first change of the path by a task has created it. The value is the position of that task.
+    read,        ///< A task has read the file. See TaskUpdates.
+    missed       ///< A task has not found the file. With a final slash, any entry of that directory.
   };
 
   /// The first and the last position of the look-ups with one result.
@@ -63,8 +65,6 @@ class InputLog {
     std::string link_target;
     std::map<std::uint64_t, std::vector<std::shared_ptr<const Names>>> listings;  ///< By position, in their order.
     bool is_changed_by_run = false;
-    bool is_closed = false;    ///< See add_closure().
-    bool is_reopened = false;  ///< After that.
   };
   using Histories = std::map<std::string, History>;  ///< By path.
 
@@ -75,17 +75,12 @@ class InputLog {
         working_directory_(std::move(working_directory)) {}
 
   void add_read(const std::string& path, const Fingerprint& fingerprint);
-  /// The program has closed the input `path` before any change to it.
-  void add_closure(const std::string& path);
-  /// The program opens the input `path`.
-  void add_opening(const std::string& path);
-  /// If `path` has changed since the start, returns the content that the program had read when it last closed it.
-  std::optional<Fingerprint> find_closed_read(const std::string& path);
   /// Returns how often this epoch has had that result at the caller's position, or 0 if it has had it at a later one.
   std::uint64_t add_lookup(const std::string& path, bool exists, const Caller& caller);
   /// Whether code outside tasks at `position` has missed `path` more often in an earlier epoch than in this one, and
-  /// never found it. That code may have stopped waiting, so its repeat must miss the file as often.
-  bool has_unrepeated_miss(const std::string& path, std::uint64_t position);
+  /// has not found it. That code may have stopped waiting, so its repeat must miss the file as often. Without
+  /// `has_all_logs`, that applies only to a wait, since a node without a log would find the file.
+  bool has_unrepeated_miss(const std::string& path, std::uint64_t position, bool has_all_logs);
   /// Whether record_release() may end a wait: one look-up of a task, or several of the program.
   [[nodiscard]] bool has_polled_paths() const { return !polled_paths_.empty(); }
   /// The program has made the launches before `end_position`, so it has not waited for the files before them.
@@ -118,15 +113,7 @@ class InputLog {
   [[nodiscard]] const Options& get_options() const { return options_; }
 
  private:
-  enum class EntryType : char {
-    read = 'r',
-    lookup = 'u',
-    link = 'k',
-    listing = 'l',
-    change = 'c',
-    closure = 's',
-    reopening = 'o'
-  };
+  enum class EntryType : char { read = 'r', lookup = 'u', link = 'k', listing = 'l', change = 'c' };
   /// An entry's numbers have a fixed width, so that a repeated look-up can overwrite its entry.
   using Numbers = std::array<std::uint64_t, 4>;
   struct Lookup {
@@ -168,13 +155,10 @@ class InputLog {
   std::set<std::string> links_;
   std::map<std::string, Listings> listings_;
 
-  std::map<std::string, bool> closed_paths_;  ///< By this process, with whether it has opened them again.
-
   std::map<std::string, std::pair<Names, std::size_t>> task_listings_;  ///< Each with the number of its notes.
   std::int64_t start_time_ = 0;
   std::int64_t settled_time_ = 0;
   std::uint64_t settled_position_ = 0;
-  std::optional<Histories> follower_histories_;  ///< With the running epoch.
   Histories histories_;
   std::uint64_t end_epoch_ = 0;  ///< `histories_` covers the epochs before this one.
 };

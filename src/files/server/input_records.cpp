@@ -24,16 +24,12 @@ constexpr const char* resumes_key = "../";
 constexpr const char* start_time_key = "./.";
 constexpr const char* parts_key = "../.";
 constexpr const char* settled_point_key = "./..";
+/// The token of a node's journal. A checkpoint has it if all nodes have sent the same one.
+constexpr const char* token_key = "./../";
 /// Ends the key of a record of InputRecords::record_link().
 constexpr const char* link_key_suffix = "//";
 
 constexpr std::size_t max_former_directory_count = 16;
-/// A descriptor needs some time to reach the program, and a set-up may open a file several times.
-constexpr std::chrono::seconds min_closure_interval(1);
-/// A program may keep an input open for the whole run.
-constexpr std::chrono::seconds max_closure_interval(32);
-/// Each search lists all open files, so the searches of a program that opens many would take quadratic time.
-constexpr std::chrono::milliseconds closure_interval_per_file(10);
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -98,25 +94,22 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
   const std::uint64_t position = caller.position;
   if (file.first_path == executable_path_ && use == InputUse::execution) return;
   const bool is_declared = use == InputUse::declaration;
-  if (caller.scope == Scope::program && use == InputUse::read) {
-    log_.add_opening(file.first_path);
-    if (open_paths_.insert_or_assign(file.first_path, std::chrono::steady_clock::now()).second)
-      closure_interval_ = min_closure_interval;
-  }
   InputRecord& previous = own_records_[file.first_path];
   previous.is_only_executed = use == InputUse::execution && (previous.is_only_executed || !previous.is_read());
   previous.is_read_by_program |= caller.scope != Scope::task;
   InputRecord record = previous;
   if (!record.is_read() && caller.scope == Scope::task && has_other_machines_) {
     if (!has_comparable_record(file.first_path) && !log_.get_history(file.first_path).fingerprint)
-      repeated_inputs_.require_unchanged_input(file.first_path, true);
-    log_.add_mark(InputLog::Mark::task_input, file.first_path);
+      repeated_inputs_.require_unchanged_use(file.first_path, true);
+    repeated_inputs_.record_task_input(file.first_path);
   }
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
     if (has_other_machines_ && file.size > max_small_file_bytes && is_on_local_file_system(file.location))
       pending_hashes_[file.first_path] = hashes_.start_whole_hash(file);
   } else if (file.size != record.fingerprint.size || file.modification_time != record.fingerprint.modification_time) {
+    // A task of another node may have updated it. See TaskUpdates.
+    if (!record.is_read_by_program && log_.has_mark(InputLog::Mark::excluded, file.first_path)) return;
     verify_content(file, record, false);
   } else if (record.read_position <= position && (record.is_declared || !is_declared)) {
     return;
@@ -131,39 +124,6 @@ void InputRecords::record_read(const FileState& file, const Caller& caller, Inpu
     // Rank 0 learns of a task's input only at the next checkpoint.
     hashes_.start_hashing_once(file.location, record.fingerprint, role_.epoch);
   }
-}
-
-void InputRecords::record_closures(const std::function<std::set<FileId>()>& list_open_ids) {
-  const auto now = std::chrono::steady_clock::now();
-  if (now - last_closure_time_ <
-      std::max<std::chrono::milliseconds>(closure_interval_, closure_interval_per_file * open_file_count_))
-    return;
-  last_closure_time_ = now;
-  closure_interval_ = std::min(2 * closure_interval_, max_closure_interval);
-  const std::set<FileId> open_ids = list_open_ids();
-  open_file_count_ = std::ssize(open_ids);
-  std::erase_if(open_paths_, [&](const auto& entry) {
-    const auto& [path, open_time] = entry;
-    if (now - open_time < min_closure_interval) {
-      closure_interval_ = min_closure_interval;
-      return false;
-    }
-    const auto record = own_records_.find(path);
-    if (record == own_records_.end() || !record->second.is_read()) return true;
-    if (open_ids.contains(read_file_id(path))) return false;
-    const FileAttributes file = read_attributes(path);
-    const Fingerprint& fingerprint = record->second.fingerprint;
-    if (file.size == fingerprint.size && file.modification_time == fingerprint.modification_time)
-      log_.add_closure(path);
-    return true;
-  });
-}
-
-std::optional<Fingerprint> InputRecords::find_read_prefix(const FileState& file) {
-  if (role_.is_executing || file.kind != FileKind::regular || file.location != file.first_path) return std::nullopt;
-  const std::optional<Fingerprint> prefix = log_.find_closed_read(file.first_path);
-  return prefix && file.size > prefix->size && hashes_.find_difference(file, *prefix, true).empty() ? prefix
-                                                                                                    : std::nullopt;
 }
 
 void InputRecords::record_part(InputPart part, const std::string& file_path) {
@@ -380,6 +340,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   const auto [settled_time, settled_position] = document.value(settled_point_key, SettledPoint{});
   log_.set_settled_point(settled_time, settled_position);
   previous_checkpoint_ = {settled_time, settled_position};
+  repeated_inputs_.set_shared_journal(has_other_machines_ && document.contains(token_key) &&
+                                      document.at(token_key) == journal_.get_token());
   parts_.expect_parts(document.value(parts_key, ""), position, is_resume);
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -458,12 +420,15 @@ std::string InputRecords::take_new_records() {
   for (const std::string& path : std::exchange(unsent_paths_, {})) records[path] = own_records_.at(path);
   nlohmann::json document = encode_records(records);
   if (!parts.empty()) document[parts_key] = parts;
+  if (has_other_machines_ && std::exchange(token_epoch_, role_.epoch) != role_.epoch)
+    document[token_key] = journal_.get_token();
   return encode_document(document);
 }
 
 void InputRecords::merge_records(std::string_view bytes) {
   const nlohmann::json document = decode_document(bytes);
   if (document.contains(parts_key)) parts_.merge_parts(document.at(parts_key).get<std::string>());
+  if (document.contains(token_key) && document.at(token_key) != journal_.get_token()) has_other_journal_ = true;
   for (const auto& [path, record] : decode_records(document)) {
     if (assumed_paths_.erase(path) != 0) known_records_.erase(path);  // That node has compared the two.
     InputRecord& known = known_records_[path];
@@ -526,6 +491,7 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
   if (has_other_machines_) {
     // No node passes a checkpoint before the previous one has ended. The clocks of the machines may differ a little.
     document[settled_point_key] = std::exchange(previous_checkpoint_, {get_file_time() - coarse_time_error, position});
+    if (!has_other_journal_) document[token_key] = journal_.get_token();
     ++record_count_;
   }
   if (std::string parts = parts_.encode_latest_parts(); !parts.empty()) document[parts_key] = std::move(parts);
@@ -565,7 +531,8 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
         entry.key() == skipped_versions_key || entry.key() == output_use_key || entry.key() == resumes_key ||
-        entry.key() == start_time_key || entry.key() == parts_key || entry.key() == settled_point_key)
+        entry.key() == start_time_key || entry.key() == parts_key || entry.key() == settled_point_key ||
+        entry.key() == token_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

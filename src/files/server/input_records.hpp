@@ -95,16 +95,14 @@ class InputRecords {
   /// Starting the runtime's executable does not make it an input, because ProgramIdentity compares and pins it.
   /// Reading it does, since a read gets the original.
   void exclude_executable(const std::string& path);
-  /// Whether record_closures() has any work.
-  [[nodiscard]] bool has_open_inputs() const { return role_.is_executing && !open_paths_.empty(); }
-  /// Logs the inputs that the program has closed, and that have not changed since it opened them.
-  void record_closures(const std::function<std::set<FileId>()>& list_open_ids);
-  /// If the original `file` has grown after an earlier epoch had closed it, returns the part that a fast-forward reads.
-  std::optional<Fingerprint> find_read_prefix(const FileState& file);
   // See InputParts.
   void record_part(InputPart part, const std::string& file_path);
   void record_copy(InputPart part, const FileState& file, const std::vector<std::string>& members);
   [[nodiscard]] bool has_own_record(const std::string& path) const { return own_records_.contains(path); }
+  /// Needs a call of record_read() for `path`.
+  [[nodiscard]] const Fingerprint& get_fingerprint(const std::string& path) const {
+    return own_records_.at(path).fingerprint;
+  }
   InputParts& get_parts() { return parts_; }
   InputLog& get_log() { return log_; }
   RepeatedInputs& get_repeated_inputs() { return repeated_inputs_; }
@@ -199,12 +197,9 @@ class InputRecords {
   std::vector<Resume> resumes_;          ///< Those of this history, in their order.
   std::string executable_path_;
   SettledPoint previous_checkpoint_{};
-  /// The inputs that the program may have open, with the time of the last opening.
-  std::map<std::string, std::chrono::steady_clock::time_point> open_paths_;
-  std::chrono::steady_clock::time_point last_closure_time_;  ///< Of record_closures().
-  std::chrono::seconds closure_interval_{1};
-  std::ptrdiff_t open_file_count_ = 0;  ///< At `last_closure_time_`.
   std::int64_t start_time_ = log_.get_options().start_time;
+  std::uint64_t token_epoch_ = 0;   ///< In which take_new_records() has last sent the journal's token.
+  bool has_other_journal_ = false;  ///< Some node has sent another one.
   bool has_used_outputs_ = false;
   bool is_resume_ = false;
 };

@@ -6,8 +6,10 @@ namespace reprise::files {
 namespace {
 
 constexpr const char* absence_note_kind = "absent";
+constexpr const char* creation_note_kind = "task-creation";
 constexpr const char* rights_note_kind = "rights-change";
 constexpr const char* store_note_kind = "store";
+constexpr const char* time_note_kind = "time";
 constexpr const char* task_read_note_kind = "read";
 constexpr const char* task_directory_note_kind = "task-directory";
 
@@ -48,6 +50,13 @@ bool PathNotes::is_task_directory(const std::string& path) {
   return read_note(task_directory_note_kind, path).has_value();
 }
 
+void PathNotes::record_task_creation(const FileState& file) {
+  if (file.source == FileSource::original && !file.exists() && view_.get_records().has_own_record(file.path))
+    write_note(creation_note_kind, file.path, 1);
+}
+
+bool PathNotes::is_created_by_task(const std::string& path) { return read_note(creation_note_kind, path).has_value(); }
+
 void PathNotes::record_store(const std::string& path) { write_note(store_note_kind, path, view_.get_role().epoch); }
 
 bool PathNotes::may_hold_later_store(const std::string& path) {
@@ -62,6 +71,14 @@ void PathNotes::record_rights_change(const std::string& path) {
 
 bool PathNotes::has_rights_change(const std::string& path) {
   return private_rights_changes_.contains(path) || read_note(rights_note_kind, path).has_value();
+}
+
+void PathNotes::record_first_time(const std::string& directory, std::int64_t time) {
+  view_.get_journal().try_write_note(view_.get_note_name(time_note_kind, directory + "/."), time);
+}
+
+std::optional<std::int64_t> PathNotes::find_first_time(const std::string& directory) {
+  return read_note(time_note_kind, directory + "/.");
 }
 
 void PathNotes::record_task_inputs(const std::string& directory) {

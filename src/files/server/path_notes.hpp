@@ -22,6 +22,10 @@ class PathNotes {
   /// Whether such a directory is the undeclared one of a task.
   bool is_task_directory(const std::string& path);
 
+  /// A task creates `file`. If the program has missed that, a fast-forward must miss it before it has its checkpoint.
+  void record_task_creation(const FileState& file);
+  bool is_created_by_task(const std::string& path);
+
   /// For the writer. A saved store is about to get `path`, where the program has or may have had a directory.
   void record_store(const std::string& path);
   /// Whether the real entries of the program's directory `path` may be those of such a store of an earlier epoch.
@@ -32,6 +36,10 @@ class PathNotes {
   /// if the writer was on another machine, this machine's entry has the rights from before the change.
   void record_rights_change(const std::string& path);
   bool has_rights_change(const std::string& path);
+
+  /// The real `directory` has the modification time `time` before the run first changes its entries.
+  void record_first_time(const std::string& directory, std::int64_t time);
+  std::optional<std::int64_t> find_first_time(const std::string& directory);
 
   /// A task opens an original in `directory`.
   void record_task_inputs(const std::string& directory);

@@ -15,6 +15,8 @@ namespace {
 
 /// In the journal's directory. Each record is a Header and its path. Version 0.5.0 had another name and Header.
 constexpr const char* log_name = "publication-log";
+/// Follows the path of a directory in the record of its modification time before the run's first change.
+constexpr const char* first_time_suffix = "/.";
 /// The log is compacted when it exceeds twice its previous compacted size by this many bytes.
 constexpr std::uint64_t max_log_excess_bytes = 16384;
 /// Some archives keep 10 ms, and the clocks of two servers of a file system may differ.
@@ -103,11 +105,16 @@ struct DirectoryEvidence {
   std::optional<std::string> omitted_path;
   bool has_earlier_entry = false;  ///< Otherwise it may be an unrelated directory with the same path.
   bool has_later_entry = false;    ///< Then a program such as `cp -a` has set the time.
+  bool has_first_time = false;     ///< Then it is a copy of the run's directory from before its first output.
   bool has_output = false;
   bool has_recorded_time = false;      ///< Of some output. A copy by `cp -r` has none.
   std::vector<Record> final_versions;  ///< Those of the checkpoint that nothing has replaced or removed since.
 
   void add_path(const std::string& path, std::span<const Record> records, CheckpointKey checkpoint) {
+    if (path.ends_with(first_time_suffix)) {
+      has_first_time = time && matches_time(*time, records[0].header.time);
+      return;
+    }
     const bool is_present = read_attributes(path).exists();
     const Record* version = find_version(records, checkpoint);
     if (const Record& last = records.back(); last.header.modification_time != 0) {
@@ -140,8 +147,10 @@ void PublicationLog::add_output(const std::string& path, const std::string& stag
        directory = get_parent_path(directory)) {
     // A restored directory is younger than the modification time of its parent.
     const std::optional<std::int64_t> time = read_birth_time(directory);
-    if (time && *time <= read_directory_time(get_parent_path(directory)))
-      bytes += encode_record({{task, *time}, shorten_path(directory, working_directory_)});
+    const std::string name = shorten_path(directory, working_directory_);
+    if (time && *time <= read_directory_time(get_parent_path(directory))) bytes += encode_record({{task, *time}, name});
+    if (const std::int64_t first_time = path_notes_.find_first_time(directory).value_or(time.value_or(0)))
+      bytes += encode_record({{{max_position}, first_time}, name + first_time_suffix});
   }
   previous_path_ = path;
   ended_path_.clear();
@@ -192,9 +201,9 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
         directory.has_output || !is_within(path, working_directory) ? directory : whole_case;
     // A directory that predates an output, in the place where the run has published that, is no unrelated one.
     const bool is_in_place = is_within(path, working_directory) && journal.is_of_working_directory();
-    if (directory.omitted_path && (directory.has_earlier_entry || evidence.has_output || is_in_place) &&
-        !directory.has_later_entry)
-      return directory.omitted_path;
+    const bool is_related =
+        directory.has_earlier_entry || directory.has_first_time || evidence.has_output || is_in_place;
+    if (directory.omitted_path && is_related && !directory.has_later_entry) return directory.omitted_path;
     if (!evidence.has_output || evidence.has_recorded_time) continue;
     for (const Record& version : directory.final_versions) {
       const std::string output_path = expand_path(std::string(version.path), working_directory);

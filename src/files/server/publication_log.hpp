@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 
+#include "files/server/path_notes.hpp"
 #include "files/server/version_journal.hpp"
 
 namespace reprise::files {
@@ -16,8 +17,10 @@ class PublicationLog {
   using ListCheckpoints = std::function<std::vector<CheckpointKey>()>;
 
   /// The log keeps the first and the last record of each path, and the last one before each of `list_checkpoints()`.
-  PublicationLog(VersionJournal& journal, std::string working_directory, ListCheckpoints list_checkpoints)
+  PublicationLog(VersionJournal& journal, PathNotes& path_notes, std::string working_directory,
+                 ListCheckpoints list_checkpoints)
       : journal_(journal),
+        path_notes_(path_notes),
         working_directory_(std::move(working_directory)),
         list_checkpoints_(std::move(list_checkpoints)) {}
 
@@ -32,6 +35,7 @@ class PublicationLog {
   void append_records(const std::string& bytes);
 
   VersionJournal& journal_;
+  PathNotes& path_notes_;
   const std::string working_directory_;
   const ListCheckpoints list_checkpoints_;
   std::string previous_path_;  ///< The directories above it have records.

@@ -25,6 +25,13 @@ void check_original(FileView& view, const FileState& file, bool is_required) {
 }  // namespace
 
 void record_lookup(FileView& view, const FileState& file, const Access& access) {
+  if (access.caller.scope == Scope::program && !access.caller.is_untracked) {
+    view.get_task_file_uses().record_use(file, Dependence::existence, access.caller.position);
+    // A fast-forward hides a file that the program has missed, up to the position at which it has found it.
+    if (file.source == FileSource::task && file.kind == FileKind::regular &&
+        view.get_records().has_own_record(file.path))
+      view.get_records().record_lookup({file, file.path, FileSource::original, file.path, file.path}, access.caller);
+  }
   if (!file.is_versioned() || file.kind == FileKind::fifo || access.caller.scope == Scope::runtime) return;
   if (file.may_exist_elsewhere) {
     throw Error(
@@ -44,12 +51,15 @@ void record_lookup(FileView& view, const FileState& file, const Access& access) 
     return;
   }
   // The runtime's own tasks create the directories of outputs.
-  if (view.is_input(file) && !(access.caller.is_internal && file.is_directory()))
-    view.get_records().record_lookup(file, access.caller);
+  if (!view.is_input(file) || (access.caller.is_internal && file.is_directory())) return;
+  view.get_records().record_lookup(file, access.caller);
+  if (access.caller.scope == Scope::program) view.get_later_changes().record_lookup(file, access.caller.position);
 }
 
 FileState require_content(FileView& view, FileState file, const Access& access) {
   const bool is_program = access.caller.scope == Scope::program;
+  if (is_program && !file.location.empty())
+    view.get_task_file_uses().record_use(file, Dependence::content, access.caller.position);
   // Only then does the writer keep each version, for this task and for its repeats.
   view.get_output_resolver().require_synchronous_outputs(file, access);
   if (file.is_versioned()) view.get_usages().add_dependence(file, Dependence::content, access.caller.scope);
@@ -83,7 +93,10 @@ FileState record_read(FileView& view, const FileState& file, const Access& acces
   FileState located_file = require_content(view, file, access);
   if (!view.is_input(located_file) || access.caller.is_untracked) return located_file;
   view.get_records().record_read(located_file, access.caller, use);
-  if (access.caller.scope == Scope::program) view.get_records().record_link(located_file, access.caller.position);
+  if (access.caller.scope != Scope::program) return located_file;
+  view.get_records().record_link(located_file, access.caller.position);
+  if (use == InputUse::read)
+    view.get_later_changes().record_opening(located_file, view.get_records().get_fingerprint(file.first_path));
   return located_file;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <deque>
 
@@ -16,6 +17,19 @@ using Mark = InputLog::Mark;
 /// A task may use a new temporary name each time, and each mark is a file.
 constexpr std::uint64_t max_marked_task_file_count = 1000;
 constexpr const char* unlogged_change_cause = "it has changed during the run, and a failed machine may have used it";
+
+/// Differs between the versions of a file. That of a directory does not depend on its entries.
+std::uint64_t hash_state(const std::string& path) {
+  const FileAttributes file = read_attributes(path);
+  return file.is_directory() ? read_file_id(path).second
+                             : XXH3_64bits_withSeed(&file.inode, sizeof file.inode, read_change_time(path));
+}
+
+std::uint64_t hash_names(const InputLog::Names& names) {
+  std::uint64_t hash = 0;
+  for (const std::string& name : names) hash = XXH3_64bits_withSeed(name.data(), name.size(), hash);
+  return hash;
+}
 
 }  // namespace
 
@@ -76,7 +90,10 @@ void RepeatedInputs::verify_lookup(const std::string& path, bool exists, std::ui
   // If only a slower node had this result, rank 0 may have printed lines that follow from the other one.
   const bool is_known = history.has_both_results_in_one_log && history.lookups[exists].contains(position);
   if (!opposite.contains(position) || is_known || read_attributes(path).exists() != exists) return;
-  if (position != opposite.last || (!opposite.is_wait && !log_.has_mark(Mark::appeared, path)))
+  // See InputLog::has_unrepeated_miss().
+  const bool may_be_wait = opposite.is_wait || (opposite.miss_count != 0 && !has_other_machines_ &&
+                                                history.lookups[exists].first > position);
+  if (position != opposite.last || (!may_be_wait && !log_.has_mark(Mark::appeared, path)))
     refuse_change(path, exists ? added_file_cause : "it is missing");
 }
 
@@ -90,17 +107,41 @@ void RepeatedInputs::repeat_task_lookup(const FileState& file, const Caller& cal
   const bool is_logged = lookups[0].contains(caller.position) || lookups[1].contains(caller.position);
   if (may_lack_logs() && !is_logged && !verified_lookups_.contains({path, file.exists()})) {
     if (!log_.has_mark(Mark::awaited, path))
-      file.exists() ? require_unchanged_input(path, false) : require_no_removal(path);
+      file.exists() ? require_unchanged_use(path, false) : require_no_removal(path);
     verified_lookups_.emplace(path, file.exists());
   }
-  if (file.exists() && found_paths_.insert(path).second) log_.add_mark(Mark::task_input, path);
+  file.exists() ? record_task_input(path) : record_task_miss(path);
   if (repeat_count == min_poll_count) log_.add_mark(Mark::awaited, path);
+}
+
+void RepeatedInputs::record_task_input(const std::string& path) {
+  if (found_paths_.insert(path).second) log_.add_mark(Mark::task_input, path, hash_state(path));
+}
+
+void RepeatedInputs::record_task_miss(const std::string& path) {
+  const bool has_room = missed_paths_.size() < max_marked_task_file_count || missed_paths_.contains(path);
+  const std::string name = has_room ? path : get_parent_path(path) + '/';
+  if (missed_paths_.insert(name).second) log_.add_mark(Mark::missed, name);
+}
+
+bool RepeatedInputs::has_first_state(const std::string& path) {
+  for (std::string prefix = path; !is_within(working_directory_, prefix); prefix = get_parent_path(prefix)) {
+    if (log_.has_mark(Mark::missed, prefix) || log_.has_mark(Mark::missed, get_parent_path(prefix) + '/')) return false;
+  }
+  const std::uint64_t state = hash_state(path);
+  return log_.read_mark(Mark::task_input, path).value_or(state) == state;
+}
+
+void RepeatedInputs::require_unchanged_use(const std::string& path, bool includes_content) try {
+  require_unchanged_input(path, includes_content);
+} catch (const ChangedInputError&) {
+  if (!has_all_marks() || !has_first_state(path)) throw;
 }
 
 const InputLog::Names& RepeatedInputs::get_start_names(const std::string& directory) {
   static const InputLog::Names no_names;
   const auto& snapshot = log_.get_options().start_snapshot;
-  if (!snapshot) return no_names;
+  if (has_all_marks()) return no_names;
   if (const auto names = snapshot->find(directory); names != snapshot->end()) return names->second;
   if (read_change_time(directory + '/') <= log_.get_settled_time() || is_changed_by_run(directory)) return no_names;
   throw ChangedInputError(fmt::format(
@@ -129,7 +170,7 @@ bool RepeatedInputs::is_removal_settled(const std::string& path) {
 void RepeatedInputs::require_no_removal(const std::string& path) {
   if (is_changed_by_run(path) || read_attributes(path).exists()) return;
   const std::string directory = get_parent_path(path);
-  if (!is_changed_by_run(directory)) require_unchanged_input(directory, false);
+  if (!is_changed_by_run(directory)) require_unchanged_use(directory, false);
   if (is_removal_settled(path)) return;
   if (log_.has_mark(Mark::task_input, path) || get_start_names(directory).contains(get_file_name(path)))
     refuse_change(path, "it is missing");
@@ -151,12 +192,20 @@ void RepeatedInputs::repeat_listing(const std::string& directory, const Caller& 
   const auto first_run = listings.find(caller.position);
   const std::size_t index = first_run != listings.end() ? listing_counts_[{directory, caller.position}]++ : 0;
   const bool is_repeat = first_run != listings.end() && index < first_run->second.size();
-  const bool is_unlogged = first_run == listings.end() && caller.scope == Scope::task && may_lack_logs();
+  const std::uint64_t names_hash = caller.scope == Scope::task && has_other_machines_ ? hash_names(original_names) : 0;
+  // Otherwise no task has listed the directory, or each has found the present names.
+  const bool is_unlogged =
+      first_run == listings.end() && caller.scope == Scope::task && may_lack_logs() &&
+      (!has_all_marks() || log_.read_mark(Mark::listed, directory).value_or(names_hash) != names_hash);
   std::erase_if(original_names, [&](const std::string& name) {
     const std::string path = directory + '/' + name;
     const bool is_added =
         is_repeat ? !first_run->second[index]->contains(name) : is_unlogged && has_changed(path, false);
-    if (!is_added || holds_changes(name) || is_changed_by_run(path)) return false;
+    if (!is_added || holds_changes(name)) return false;
+    // A later task of a failed epoch has left the file.
+    if (is_changed_by_run(path))
+      return is_repeat && caller.scope == Scope::program && log_.has_mark(Mark::excluded, path) &&
+             entries.erase(name) != 0;
     // A spare has no log, and would list the file. That is harmless in a wait.
     const bool is_wait = is_repeat && first_run->second.size() >= min_poll_count;
     if (has_other_machines_ && !is_in_journal && !is_wait)
@@ -178,6 +227,7 @@ void RepeatedInputs::repeat_listing(const std::string& directory, const Caller& 
           refuse_change(path, "it is missing, and a task of a failed machine may have listed it");
       }
     };
+    if (found_paths_.insert(directory + '/').second) log_.add_mark(Mark::listed, directory, names_hash);
     const InputLog::Names& listed_names = log_.merge_task_listing(directory, original_names);
     if (is_unlogged) require_names(listed_names);
     if (is_unlogged) require_names(get_start_names(directory));

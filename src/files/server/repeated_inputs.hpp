@@ -41,6 +41,13 @@ class RepeatedInputs {
   void require_unchanged_input(const std::string& path, bool includes_content);
   /// A task creates, changes or removes `file`.
   void record_task_change(const FileState& file);
+  /// The same for a use that leaves marks. A file that was added before any task looked for it is accepted.
+  void require_unchanged_use(const std::string& path, bool includes_content);
+  /// A task has found or read `path`.
+  void record_task_input(const std::string& path);
+  /// All machines share the journal, so the marks of a failed one are there.
+  void set_shared_journal(bool is_shared) { is_journal_shared_ = is_shared; }
+  bool is_changed_by_run(const std::string& path);
   /// Throws, unless the run itself may have changed `path`.
   void refuse_change(const std::string& path, std::string_view cause);
 
@@ -48,6 +55,7 @@ class RepeatedInputs {
   [[nodiscard]] bool may_lack_logs() const {
     return has_other_machines_ && role_.epoch > log_.get_options().first_epoch;
   }
+  [[nodiscard]] bool has_all_marks() const { return is_journal_shared_ || !log_.get_options().start_snapshot; }
   /// Whether `path` has been created or renamed during an earlier epoch, or, with `includes_content`, modified.
   bool has_changed(const std::string& path, bool includes_content);
   /// Whether the absent `path` was already gone when the tasks after the checkpoint first ran.
@@ -57,7 +65,9 @@ class RepeatedInputs {
   /// Returns the names that `directory` had at the start, if the marks of a failed machine may be lost. Throws if
   /// those are unknown, and it has changed since.
   const InputLog::Names& get_start_names(const std::string& directory);
-  bool is_changed_by_run(const std::string& path);
+  /// Whether the marks show that every task which has used `path` has found it as it is now.
+  bool has_first_state(const std::string& path);
+  void record_task_miss(const std::string& path);
 
   InputLog& log_;
   VersionJournal& journal_;
@@ -67,7 +77,9 @@ class RepeatedInputs {
   std::map<std::pair<std::string, std::uint64_t>, std::size_t> listing_counts_;  ///< By directory and position.
   std::set<std::string> found_paths_;                                            ///< By tasks.
   std::set<std::pair<std::string, bool>> verified_lookups_;                      ///< With whether the file exists.
+  std::set<std::string> missed_paths_;  ///< By tasks. A final slash stands for any entry of a directory.
   std::uint64_t task_file_count_ = 0;
+  bool is_journal_shared_ = false;
 };
 
 }  // namespace reprise::files

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <map>
+#include <set>
 
-#include "files/server/file_view.hpp"
+#include "files/server/task_positions.hpp"
 
 namespace reprise::files {
 
 /// The appends of tasks to files that are no declared outputs. A recovery cannot undo them, so it must not repeat them.
-/// For each such file, a directory in the journal has the last position at which each process and epoch has appended.
 class TaskAppends {
  public:
   explicit TaskAppends(FileView& view) : view_(view) {}
@@ -24,17 +23,9 @@ class TaskAppends {
   void forget_appends(const std::string& path);
 
  private:
-  struct LastAppend {
-    std::uint64_t epoch = 0;
-    std::uint64_t position = 0;
-    bool has_kept_descriptor = false;
-  };
-
-  std::string get_directory(const std::string& path);
-  void refuse_repeated_append(const std::string& path);
-
   FileView& view_;
-  std::map<std::string, LastAppend> last_appends_;  ///< Of this process, by path.
+  TaskPositions positions_{view_, "appends"};
+  std::set<std::string> kept_paths_;  ///< Of record_kept_descriptor() in this epoch.
 };
 
 }  // namespace reprise::files

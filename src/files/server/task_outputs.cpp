@@ -102,6 +102,8 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
       is_visible |= is_point_used || usages_.contains(resolved_path) || overlay_.contains(resolved_path) ||
                     usages_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
     }
+  } else if (role_.is_executing && !view_.get_options().are_outputs_local) {
+    keep_directory_time(get_parent_path(first_path));
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count && declared_outputs_.back().is_history == is_history) {
@@ -119,6 +121,14 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   if (!editor_.has_created_symlink() || (!role_.is_executing && output.position < role_.start_position)) return "";
   if (first_path != path) add_point_paths(output);
   return resolve_program_links(path, point_count);
+}
+
+void TaskOutputs::keep_directory_time(const std::string& directory) {
+  if (std::exchange(last_directory_, directory) == directory) return;
+  std::error_code error;
+  const std::string path = std::filesystem::canonical(directory, error);
+  if (const auto time = read_directory_time(path); time && path != view_.get_options().working_directory)
+    view_.get_path_notes().record_first_time(path, *time);
 }
 
 void TaskOutputs::add_point_paths(const OutputDeclaration& output) {

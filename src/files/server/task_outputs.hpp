@@ -74,6 +74,8 @@ class TaskOutputs {
                          const Access& access);
   /// Returns an empty text unless `path` follows a symbolic link of the program.
   std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
+  /// For PublicationLog. Any node's task may be the first to change `directory`.
+  void keep_directory_time(const std::string& directory);
   void add_point_paths(const OutputDeclaration& output);
   /// Throws OutputConflictError if `output` is inside a store, which may be yet to be published.
   void check_enclosing_stores(const OutputDeclaration& output);
@@ -107,6 +109,7 @@ class TaskOutputs {
   std::set<std::string> store_paths_;        ///< Of the stores that this process has declared while it executed.
   std::deque<LaunchTime> launch_times_;      ///< Of the writer's latest launches with outputs, by position.
   std::set<std::string> unpublished_kinds_;  ///< The paths for publish_predicated_kinds().
+  std::string last_directory_;               ///< Of keep_directory_time().
   bool has_histories_ = false;
   bool is_journal_private_ = false;
 };

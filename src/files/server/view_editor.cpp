@@ -527,6 +527,7 @@ void ViewEditor::restore_copy_times() {
     }
     if (time == copy_time) continue;
     set_modification_time(location, time);
+    view_.forget_last_write(read_attributes(location).inode);
     const std::int64_t visible_time = overlay_.copy_entry(path).visible_time.translate_time(copy_time);
     // A file system may round to seconds.
     overlay_.set_visible_time(path, {visible_time, time - time % nanoseconds_per_second, time});

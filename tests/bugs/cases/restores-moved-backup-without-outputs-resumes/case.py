@@ -1,4 +1,4 @@
-"""Bug: The backup of a running case without any output resumes at another path, and lacks the first outputs.
+"""Bug: The backup of a running case without any output resumed at another path, and lacked the first outputs.
 
 Trigger: the backup has copied the empty `out` before the run, and the run directory after a checkpoint. The control
 copies `out` again then.

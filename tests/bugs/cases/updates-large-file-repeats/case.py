@@ -1,4 +1,4 @@
-"""Bug: A recovery repeats the updates of a file that is no output, and too large for a copy at each checkpoint.
+"""Bug: A recovery repeated the updates of a file that is no output, and has over 4 MiB.
 
 Trigger: a task increments the first byte of a file of 5 MiB, and the program is killed. The control omits the kill.
 """

@@ -1,16 +1,15 @@
 """A task increments the first byte of counts.bin. The program then waits for the direct path."""
 import os
 import time
+from pathlib import Path
 
 from reprise import ReadWrite
 from small_model import Model
 
 
 def increment_count(tile: ReadWrite) -> int:
-    with open("counts.bin", "r+b", buffering=0) as counts:
-        count = counts.read(1)[0]
-        counts.seek(0)
-        return counts.write(bytes([count + 1]))
+    counts = Path("counts.bin").read_bytes()
+    return Path("counts.bin").write_bytes(bytes([counts[0] + 1]) + counts[1:])
 
 
 model = Model()

@@ -17,11 +17,12 @@ def update_files(tile: ReadWrite, step: int) -> int:
     Path("sums").mkdir(exist_ok=True)
     np.save("sums/level.npy", tile + (np.load("sums/level.npy") if os.path.exists("sums/level.npy") else 0))
     if step >= 45:
+        late_path = Path("late.json")
+        late_path.write_text(json.dumps([*(json.loads(late_path.read_text()) if late_path.exists() else []), step]))
         # The second descriptor gets the number of the duplicate through which a later np.save() writes.
-        with open(os.devnull), open(os.open("late.json", os.O_RDWR | os.O_CREAT, 0o644), "r+") as file:
-            steps = json.loads(file.read() or "[]")
-            file.seek(0)
-            json.dump([*steps, step], file)
+        with open(os.devnull), open(os.open("last.bin", os.O_RDWR | os.O_CREAT, 0o644), "r+b") as file:
+            file.seek(1)
+            file.write(bytes([step]))
     return count
 
 
