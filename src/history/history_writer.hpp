@@ -61,6 +61,7 @@ class HistoryWriter {
   std::size_t append_records(
       std::span<const StagedRecord> records, const std::function<bool()>& may_begin_store,
       const AppendObserver& observer = [](auto) {});
+  [[nodiscard]] bool has_published_record() const { return published_hash_.has_value(); }
   /// The program is about to look at the store. Throws Error if another run has appended records after `last`.
   void check_later_records(const RecordStamp& last) const;
   /// Takes the records after `last` out of the store for that look. Those of an earlier command wait beside the store,

@@ -352,6 +352,19 @@ std::map<Path, std::string> HistoryPublisher::list_unreplicated_histories(std::u
   return paths;
 }
 
+bool HistoryPublisher::is_store_outdated(const Path& target) try {
+  const std::scoped_lock fence_lock(fence_monitor_);
+  std::unique_lock lock(*monitor_);
+  const History& history = histories_.at(target);
+  const history::RecordStamp stamp = history.resumed_record.stamp;
+  // An append has verified the store, or has begun another.
+  if (stamp.time == history::no_time || history.writer.has_published_record()) return false;
+  lock.unlock();
+  return !history::HistoryStore(context_.disk, target).find_record(stamp);
+} catch (const Error&) {  // It is no history.
+  return true;
+}
+
 bool HistoryPublisher::has_shared_records(const Path& target) {
   const std::scoped_lock lock(*monitor_);
   return histories_.at(target).has_shared_records;

@@ -79,6 +79,8 @@ class HistoryPublisher {
   std::vector<RenamedStore> list_renamed_stores(std::uint64_t position);
   /// Whether the program has neither renamed nor removed `store` since that call.
   bool has_renamed_store(const RenamedStore& store);
+  /// Whether the store at `target` lacks the last record before the epoch's checkpoint, as an older copy does.
+  bool is_store_outdated(const Path& target);
   /// Whether a node of this epoch has staged a record beside the store at `target`, without copies.
   bool has_shared_records(const Path& target);
   /// Calls `read_store` with the position and the stamp of the last record before `position`, if there is one. The
@@ -105,6 +107,7 @@ class HistoryPublisher {
     const std::string path;
     history::HistoryWriter writer;  ///< Guarded by fence_monitor_.
     Mark last_record{};
+    Mark resumed_record{};  ///< The last one before the epoch's checkpoint.
     std::uint64_t end_position = 0;       ///< Where the program has last removed or renamed the store.
     std::deque<Mark> unmarked_records{};  ///< Since the last checkpoint.
     std::deque<Mark> marks{};

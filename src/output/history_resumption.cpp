@@ -69,7 +69,7 @@ OutputCatalog::VersionPointer HistoryPublisher::resume_entry(storage::Replicated
   const std::scoped_lock lock(*monitor_);
   History& history = get_history(target, record.path);
   const Mark mark{record.position, stamp, add_entry(target, record, has_copies || record.is_released)};
-  if (mark.position >= history.last_record.position) history.last_record = mark;
+  if (mark.position >= history.last_record.position) history.resumed_record = history.last_record = mark;
   history.is_legacy = history.last_record.stamp.is_legacy;
   history.first_copied_position = history.last_record.position + 1;  // restore_stores() lowers it.
   if (record.is_released)

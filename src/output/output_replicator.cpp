@@ -66,9 +66,10 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
   has_missing_history_ = false;
   std::erase_if(pending_histories_, [&](const auto& entry) {
     if (!is_refuted(entry.second, entry.first)) return true;
-    const bool is_present = context_.disk.exists(entry.first);
-    has_missing_history_ |=
-        !is_present && resume_record && context_.options.held_output_position < resume_record->id.position;
+    const bool is_held = !resume_record || context_.options.held_output_position >= resume_record->id.position;
+    const bool is_present =
+        context_.disk.exists(entry.first) && (is_held || !publisher_.get_histories().is_store_outdated(entry.first));
+    has_missing_history_ |= !is_present && !is_held;
     return !is_present;
   });
   pending_stores_ = publisher_.get_histories().list_renamed_stores(position);
