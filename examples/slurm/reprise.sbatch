@@ -54,9 +54,10 @@ read_checkpoint() {
 
 # With --no-kill, Slurm does not requeue a job whose batch host has failed, so two other hosts watch for that.
 # shellcheck disable=SC2016  # Their shells expand the variables.
-watch_batch_host='while sleep 5; do
+watch_batch_host='sleep "$3"; while true; do
   hosts=$(squeue --noheader --job="$2" --format=%N) && hosts=$(scontrol show hostnames "$(paste -s -d , <<<"$hosts")") &&
     [[ -n $hosts ]] && ! grep -qxF "$1" <<<"$hosts" && scontrol requeue "$2" && break
+  sleep 5
 done'
 watcher_pids=()
 if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
@@ -69,12 +70,14 @@ if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
       components[$host]=${SLURM_HET_SIZE:+$component}
     done
   done
+  delay=2.5  # The two take turns.
   for host in "${hosts[@]}"; do
     env -uSLURM_GPUS -uSLURM_NTASKS_PER_GPU -uSLURM_NTASKS_PER_TRES \
       srun --nodelist="$host" --nodes=1 --ntasks=1 --overlap --mpi=none --export=ALL --job-name=reprise-watcher --quiet \
       --gres=none ${components[$host]:+--het-group="${components[$host]}"} \
-      bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" "$job" </dev/null &>/dev/null &
+      bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" "$job" "$delay" </dev/null &>/dev/null &
     watcher_pids+=($!)
+    delay=5
   done
 fi
 trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXIT

@@ -1,6 +1,11 @@
 #include "checkpoint/pack_writer.hpp"
 
 namespace reprise::storage {
+namespace {
+
+constexpr Duration max_spare_timeout = std::chrono::seconds(10);
+
+}  // namespace
 
 PendingPack PackReplicator::create_pack() {
   PendingPack pack{{options_.epoch, writer_index_, ++pack_count_},
@@ -42,10 +47,17 @@ void PackReplicator::repair_surviving_pack(Pack& pack) {
 
 void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
                                          const std::function<bool()>& can_give_up) {
+  Clock& clock = platform_.get_clock();
+  std::optional<Duration> failure_time;
   store_.retry_until_success("saving data", [&] {
     Reply reply = attempt();
-    if (!reply.is_success && !should_wait_ && can_give_up() && !store_.update_required_copy_count())
-      is_degraded_ = reply.is_success = true;
+    if (reply.is_success || should_wait_ || !can_give_up() || store_.update_required_copy_count()) return reply;
+    if (!failure_time) failure_time = clock.get_time();
+    // A spare that has failed is required until the coordinator or this store has removed it.
+    const bool may_lose_spare =
+        !is_degraded_ && store_.is_spare_copy_required() &&
+        clock.get_time() - *failure_time < 2 * std::min(options_.unreachable_timeout, max_spare_timeout);
+    if (!may_lose_spare) is_degraded_ = reply.is_success = true;
     return reply;
   });
 }

@@ -60,6 +60,9 @@ class ReplicatedStore {
                                   std::string_view data = {}) {
     return channel_.call_all(servers, {.operation = operation, .epoch = options_.epoch}, data);
   }
+  [[nodiscard]] bool is_spare_copy_required() const {
+    return required_copy_count_ > count_required_copies(options_.members);
+  }
   [[nodiscard]] std::size_t get_required_copy_count() const { return required_copy_count_; }
   [[nodiscard]] bool are_spares_required() const { return are_spares_required_; }
   /// Reads the list of nodes again. Returns whether fewer copies are required now, because a spare has left.

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cluster/agent_config.hpp"
 #include "files/server/system_files.hpp"
 #include "output/output_copies.hpp"
 
@@ -30,7 +31,7 @@ std::uint64_t get_pack_epoch(const OutputRecord& record) {
 }  // namespace
 
 CollectedFiles::CollectedFiles(const Path& run_directory, std::string run_id, std::uint64_t checkpoint_position)
-    : list_path_(run_directory / collected_files_name),
+    : list_path_(run_directory / cluster::collected_files_name),
       run_id_(std::move(run_id)),
       checkpoint_position_(checkpoint_position) {
   try {

@@ -10,9 +10,6 @@
 
 namespace reprise::cli {
 
-/// In the run directory of a collecting machine.
-inline constexpr const char* collected_files_name = "collected-outputs";
-
 /// An output file, or a file of a store.
 struct CollectedFile {
   std::string first_path;                 ///< Which its launch has named.

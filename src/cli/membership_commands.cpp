@@ -114,9 +114,18 @@ void drain_nodes(const std::string& run_directory, const std::vector<NodeId>& in
   };
   submit_request(run_directory, {.drained_nodes = indices}, check_request, [&](const Status& status) {
     const Status& nodes = status.at("nodes");
-    return std::ranges::all_of(
-        indices, [&](NodeId index) { return index < nodes.size() && nodes[index].at("is_removed") == true; });
+    return std::ranges::all_of(indices, [&](NodeId index) {
+      return index < nodes.size() && nodes[index].at("is_removed") == true && nodes[index].at("state") == "drained";
+    });
   });
+  const Status status = read_run_status(run_directory);
+  for (const NodeId index : indices) {
+    if (const Status& node = status.at("nodes").at(index); node.contains("needed_files")) {
+      throw std::runtime_error(
+          fmt::format("node {} has left the run, but only its machine has {}; copy them before you give up its disk",
+                      index, node.at("needed_files").get<std::string>()));
+    }
+  }
 }
 
 void resize_run(const std::string& run_directory, std::uint32_t active_count, const std::string& host_file) {

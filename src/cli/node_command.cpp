@@ -121,10 +121,11 @@ void run_node(RunOptions options, const NodeOptions& node_options) {
   const NodeId id = layout.index;
   std::vector<Address> nodes = layout.nodes;
   if (joined_run) std::ranges::copy(joined_run->host_list.added_nodes, std::back_inserter(nodes));
-  cluster::ProcessConfig config =
-      create_process_config(options, layout.nodes, id,
-                            count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host),
-                                               !node_options.index && !joined_run));
+  const bool is_task_of_step = !node_options.index && !joined_run;
+  cluster::ProcessConfig config = create_process_config(
+      options, layout.nodes, id,
+      count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host), is_task_of_step));
+  config.agent.is_task_of_step = is_task_of_step;
   if (joined_run) config.agent.added_nodes = joined_run->host_list.added_nodes;
   config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
   config.agent.failure_domain =

@@ -29,6 +29,7 @@ bool Resizer::is_present(NodeId id) const {
 
 void Resizer::refuse_resize(const std::string& error) {
   active_count_.reset();
+  restored_count_ = previous_count_;
   if (resize_error_.empty()) resize_error_ = error;
 }
 
@@ -103,13 +104,17 @@ void Resizer::resize(const UserRequest& request) {
     }
   }
   active_count_ = request.active_count;
+  restored_count_.reset();
 }
 
 void Resizer::handle_request(const UserRequest& request) {
   const Path directory = recorder_.get_options().run_directory;
   try {
     if (request.active_count.value_or(0) == 0) return drain(request.drained_nodes);
-    if (std::exchange(resize_id_, request.id) != request.id) resize_error_.clear();
+    if (std::exchange(resize_id_, request.id) != request.id) {
+      resize_error_.clear();
+      if (!active_count_) previous_count_ = restored_count_.value_or(recorder_.get_status().target_active_count);
+    }
     if (resize_error_.empty()) resize(request);
     if (!resize_error_.empty() || starting_nodes_.empty()) answer_request(directory, request.id, resize_error_);
   } catch (const std::exception& error) {
@@ -121,15 +126,17 @@ void Resizer::handle_request(const UserRequest& request) {
 void Resizer::poll_requests() {
   const cluster::RunStatus& status = recorder_.get_status();
   for (const NodeId id : status.removed_nodes) {
-    if (leaving_nodes_.erase(id) != 0) drained_nodes_.insert(id);
+    if (std::ranges::count(status.drained_nodes, id) != 0 && leaving_nodes_.erase(id) != 0) drained_nodes_.insert(id);
   }
   if (get_time() < poll_time_ || status.state != "running") return;
   poll_time_ = get_time() + request_poll_interval / 2;
   update_starting_nodes();
   for (const UserRequest& request : take_requests(recorder_.get_options().run_directory)) handle_request(request);
   const std::vector<Address> added_nodes = agents_.list_added_nodes();
-  if (leaving_nodes_.empty() && !active_count_ && added_nodes == status.added_nodes) return;
-  send_request({{leaving_nodes_.begin(), leaving_nodes_.end()}, active_count_, added_nodes});
+  const std::optional<std::uint32_t> count = active_count_ ? active_count_ : restored_count_;
+  if (leaving_nodes_.empty() && !count && added_nodes == status.added_nodes) return;
+  send_request({{leaving_nodes_.begin(), leaving_nodes_.end()}, count, added_nodes});
+  if (restored_count_ == status.target_active_count) restored_count_.reset();
   if (active_count_ == status.active_nodes.size() && leaving_nodes_.empty()) active_count_.reset();
 }
 

@@ -63,9 +63,11 @@ class Resizer {
   std::set<NodeId> leaving_nodes_;
   std::set<NodeId> drained_nodes_;
   std::set<NodeId> starting_nodes_;
-  std::optional<std::uint32_t> active_count_;  ///< Until the run has it.
-  std::string resize_id_;                      ///< The UserRequest::id of the latest resize.
-  std::string resize_error_;                   ///< Its refusal.
+  std::optional<std::uint32_t> active_count_;    ///< Until the run has it.
+  std::optional<std::uint32_t> previous_count_;  ///< The run's target before the latest resize.
+  std::optional<std::uint32_t> restored_count_;  ///< That count after a refusal, until it is the target again.
+  std::string resize_id_;                        ///< The UserRequest::id of the latest resize.
+  std::string resize_error_;                     ///< Its refusal.
   Duration poll_time_{0};
 };
 

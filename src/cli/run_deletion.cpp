@@ -59,7 +59,7 @@ void remove_reports(const Path& run_directory, bool should_remove_diagnostics) {
         nlohmann::json::parse(std::ifstream(path), nullptr, false).contains("etcd_nodes"))
       remove(path);
   }
-  remove(run_directory / collected_files_name);
+  remove(run_directory / cluster::collected_files_name);
   if (!should_remove_diagnostics) return;
   Disk& disk = get_system_disk();
   const Path diagnostics_directory = run_directory / "diagnostics";

@@ -199,6 +199,7 @@ void RunRecorder::write_status() {
                 {"leaving", status_.leaving_nodes},
                 {"drained", status_.drained_nodes},
                 {"unfit", status_.unfit_nodes},
+                {"needed_disks", status_.needed_disks},
                 {"removed", status_.removed_nodes},
                 {"is_membership_settled", status_.is_membership_settled}};
   if (const auto& losses = status_.survivable_losses) {

@@ -49,6 +49,8 @@ Json list_nodes(const Json& file, const std::string& run_state, bool is_active) 
   for (const std::size_t id : file.value("drained", Json::array())) nodes.at(id)["state"] = "drained";
   for (const Json& entry : file.value("unfit", Json::array()))
     nodes.at(entry.at(0).get<std::size_t>())["error"] = entry.at(1);
+  for (const Json& entry : file.value("needed_disks", Json::array()))
+    nodes.at(entry.at(0).get<std::size_t>())["needed_files"] = entry.at(1);
   for (Json& node : nodes) node["is_removed"] = false;
   for (const std::size_t id : file.value("removed", Json::array())) nodes.at(id)["is_removed"] = true;
   return nodes;

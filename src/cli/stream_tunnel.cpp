@@ -66,6 +66,7 @@ void StreamTunnel::write_local_socket(int local_socket) {
   if (!has_peer_ended_ && input_.get_size() == 0) {
     const IoResult result = session_.read(input_.reserve(TlsSession::max_record_bytes));
     input_.commit(result.byte_count);
+    if (result.byte_count != 0) input_time_ = get_system_clock().get_time();
     has_peer_ended_ = static_cast<bool>(result.error);
     if (has_peer_ended_) shutdown(local_socket, SHUT_WR);
   }
@@ -87,8 +88,9 @@ void StreamTunnel::relay_stream(int local_socket) {
     if (sources[0].events == 0) sources[0].fd = -1;
     if (sources[1].events == 0 && deadline != Duration::max()) sources[1].fd = -1;
     poll(sources.data(), sources.size(), get_remaining_ms(deadline));
+    // A live peer sends heartbeats. Slurm requeues a job whose launcher has died only after its steps have ended.
     if ((sources[1].revents & POLLHUP) != 0 && deadline == Duration::max())
-      deadline = get_system_clock().get_time() + linger_timeout;
+      deadline = std::max(get_system_clock().get_time() + linger_timeout / 10, input_time_ + linger_timeout);
   }
 }
 

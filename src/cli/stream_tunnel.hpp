@@ -28,6 +28,7 @@ class StreamTunnel {
   ByteQueue output_{pool_};  ///< For `socket_`.
   ByteQueue input_{pool_};   ///< For the local socket.
   TlsSession session_;
+  Duration input_time_{0};  ///< When the peer has last sent data.
   bool has_local_ended_ = false;
   bool has_peer_ended_ = false;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator.hpp"
+#include "cluster/end_notifier.hpp"
 #include "cluster/epoch_search.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
@@ -110,15 +111,13 @@ class Agent {
 
   void dispatch_message(NodeId peer, const Message& message) {
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) return shutdown->handle_message(peer, message);
+    if (const auto* notice = std::get_if<EndNotice>(&message)) return handle_end_notice(*notice);
     if (has_command_ended(message)) {
       // An Outcome would end the agents of the user's next command too.
-      exit_message_ = std::holds_alternative<CommandEnd>(message)
-                          ? missed_outcome_message
-                          : "stopped, because the run has ended while this node could not reach the others";
+      exit_message_ = "stopped, because the run has ended while this node could not reach the others";
       is_done_ = true;
       return;
     }
-    if (std::holds_alternative<CommandEnd>(message)) return;
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
@@ -153,6 +152,13 @@ class Agent {
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
   }
 
+  void handle_end_notice(const EndNotice& notice) {
+    const auto* search = std::get_if<EpochSearch>(&state_);
+    if (!end_notices_.handle_notice(notice, search == nullptr || !search->is_quorum_missing())) return;
+    exit_message_ = missed_outcome_message;
+    is_done_ = true;
+  }
+
   /// Whether `invitation` would draw the first start of a run into one that this machine has left.
   [[nodiscard]] bool is_separate_run(const Redirect& invitation) const {
     return node_.state.history.run_id.empty() && invitation.argument_hash == config_.argument_hash &&
@@ -172,10 +178,7 @@ class Agent {
     if (const auto* response = std::get_if<ProbeResponse>(&message); response != nullptr && response->is_current)
       history = &response->state.history;
     if (history != nullptr && node_.is_current && history->command_change_epoch > node_.state.last_epoch) return true;
-    const CommandEnd* end = std::get_if<CommandEnd>(&message);
-    // Without these options, an agent that has restarted with a checkpoint cannot begin a new command.
-    if (end != nullptr && !node_.is_current && !config_.is_resume && !config_.is_overwrite && node_.state.checkpoint)
-      return has_command(node_.state.history.commands, end->command_id) && end->epoch >= node_.state.last_epoch;
+    const CommandEnd* end = nullptr;
     if (const auto* join = std::get_if<Join>(&message)) end = &join->command_end;
     if (const auto* probe = std::get_if<Probe>(&message)) end = &probe->command_end;
     if (const auto* response = std::get_if<ProbeResponse>(&message)) end = &response->state.command_end;
@@ -229,7 +232,7 @@ class Agent {
       participation->member.handle_lost_peer(loss.peer);
     }
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_lost_peer(loss);
-    if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer, loss.is_refused);
+    if (auto* shutdown = std::get_if<Shutdown>(&state_)) shutdown->handle_lost_peer(loss.peer);
   }
 
   /// Ticks follow the parent's. All nodes are then interrupted at once, rather than each delaying a different step.
@@ -393,6 +396,17 @@ class Agent {
     state_.emplace<Shutdown>(node_, outcome, route);
   }
 
+  [[nodiscard]] std::string describe_release(const EpochMember& member) const {
+    const RunHistory& history = member.get_state().history;
+    std::string message = node_.describe(config_.id) + " has been drained; the run continues on the other nodes";
+    if (history.needed_disks.contains(config_.id))
+      return message + ", but only this machine has " + history.needed_disks.at(config_.id) + ". Keep its disk";
+    message += ", which have its data";
+    if (!history.has_separate_outputs(config_) || !history.former_coordinators.contains(config_.id)) return message;
+    return message + ". The output files here are incomplete; the complete ones go to " +
+           node_.describe(member.get_active_nodes()[0].node);
+  }
+
   void process_member_events(Participation& participation) {
     participation.process_events();
     EpochMember& member = participation.member;
@@ -405,13 +419,7 @@ class Agent {
       outcome.run_id = node_.state.history.run_id;
       begin_shutdown(outcome, {.source = {}, .members = std::move(members)});
     } else if (member.is_released() && !member.get_state().is_stopping) {
-      exit_message_ =
-          node_.describe(config_.id) + " has been drained; the run continues on the other nodes, which have its data";
-      const RunHistory& history = member.get_state().history;
-      if (history.has_separate_outputs(config_) && history.former_coordinators.contains(config_.id)) {
-        exit_message_ += ". The output files here are incomplete; the complete ones go to " +
-                         node_.describe(member.get_active_nodes()[0].node);
-      }
+      exit_message_ = describe_release(member);
       is_refused_ = is_unfit_joiner();
       if (is_refused_) exit_message_ = "cannot join, and the run continues without this node: " + node_.fitness.cause;
       is_done_ = true;
@@ -437,6 +445,7 @@ class Agent {
   Node node_;
   const AgentConfig& config_ = node_.config;
   std::variant<EpochSearch, Participation, Shutdown> state_{std::in_place_type<EpochSearch>, node_};
+  EndNoticeReceiver end_notices_{node_};
   Duration last_tick_time_ = node_.get_time();
   Duration tick_time_ = last_tick_time_;
   std::string state_error_;

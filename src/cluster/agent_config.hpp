@@ -16,10 +16,15 @@ namespace reprise::cluster {
 enum class Service : std::uint16_t { agent, storage, transport, metadata_store_client, metadata_store_peer };
 inline constexpr std::uint16_t ports_per_node = 5;
 
+/// In the run directory of a machine on which `reprise collect` has run.
+inline constexpr const char* collected_files_name = "collected-outputs";
+
 inline constexpr std::size_t max_small_run_node_count = 64;
 
 /// Machines that have rebooted refuse connections too, so this is far longer than a reboot.
 inline constexpr Duration default_rejoin_timeout = std::chrono::hours(1);
+/// A new agent waits so long for the other nodes of its command, although its run has ended.
+inline constexpr Duration ended_run_timeout = std::chrono::seconds(10);
 
 inline Duration get_default_failure_timeout(std::size_t node_count) {
   return std::chrono::seconds(node_count <= max_small_run_node_count ? 4 : 10);
@@ -55,10 +60,11 @@ struct AgentConfig {
   std::vector<std::string> extra_directories;  ///< Other node directories on this disk, which may have no agent.
   bool is_local = false;                       ///< Every node counts as a machine of its own for checkpoint copies.
   bool has_launcher = false;                   ///< One process receives all agents' events and removes repeated output.
-  bool is_resume = false;                      ///< The run must start from a checkpoint.
-  bool may_start_over = false;  ///< With `is_resume`: a run without a checkpoint is repeated, as in a recovery.
-  bool is_restart = false;      ///< The launcher has restarted this agent within the run.
-  bool is_overwrite = false;    ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
+  bool is_task_of_step = false;  ///< mpirun or srun has started the agents, and starts none of them again.
+  bool is_resume = false;        ///< The run must start from a checkpoint.
+  bool may_start_over = false;   ///< With `is_resume`: a run without a checkpoint is repeated, as in a recovery.
+  bool is_restart = false;       ///< The launcher has restarted this agent within the run.
+  bool is_overwrite = false;     ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
   std::vector<std::string> overwritten_run_ids;  ///< The runs whose files the launcher has deleted.
   std::string resumed_run_id;                    ///< Set if the launcher knows which run on the disks is meant.
   ExpectedCheckpoint expected_checkpoint;

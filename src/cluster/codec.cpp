@@ -36,13 +36,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     failure_domains, has_runtime, command_change_epoch, resume_name, abandoned_resume_name, shared_argument_hash,
     argument_hash, checkpoint_argument_hash, membership, departures, drained_nodes, requested_active_count,
     grown_active_count, expected_node_count, directory_hashes, former_coordinators, output_epoch, output_position,
-    output_host, interrupted_selection)
+    output_host, interrupted_selection, needed_disks, interrupted_branch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash, logged_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, nodes, added_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndNotice, end, is_success, is_unconfirmed, start_hash, senders, sender,
+                                   absent_nodes, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,
-                                                command_end, command_hash, are_outputs_local, output_epoch)
+                                                command_end, command_hash, are_outputs_local, output_epoch,
+                                                has_untracked_outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
@@ -80,11 +82,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, health_request, epoch, time, is_periodic, is_reply_requested,
                                    printed_line_count, task_position, heartbeat_delay, run_time, has_checkpoints,
                                    root_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SoleFiles, description, witness_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_early_exit, has_stopped, needs_abort,
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
                                    is_all_standing_by, standby_state, unfitness, is_shared_state_visible, sharing,
-                                   directory_hash, is_output_holder, saved_membership_count)
+                                   directory_hash, is_output_holder, sole_files, saved_membership_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, heartbeat_age, health, epoch, heartbeat_time, progress, report,
                                    heartbeat_delay, checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -93,7 +96,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipRequest, expected_node_count, drained_nodes, active_count, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostList, nodes, target_active_count, added_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch, is_unconfirmed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch, is_unconfirmed, end_notice)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines, branch, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
@@ -103,7 +106,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SurvivableLosses, machine_count, adjacent_mac
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes, survivable_losses, added_nodes, non_voters,
                                    removed_nodes, leaving_nodes, drained_nodes, unfit_nodes, is_membership_settled,
-                                   has_own_checkpoint, run_ids, is_restoring)
+                                   has_own_checkpoint, run_ids, is_restoring, needed_disks, target_active_count)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExpectedCheckpoint, epoch, task_count, omitted_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, expected_checkpoint, may_start_over, id, nodes, added_nodes,
@@ -114,7 +117,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, expected_checkpoint, may_start_o
                                    is_changed_program_accepted, is_math_portable, has_fma, resume_name,
                                    kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,
                                    standby_mode, core_percent, task_thread_count, should_wait_for_debugger,
-                                   standard_output_path, resumed_run_id, rejoin_timeout, failure_domain)
+                                   standard_output_path, resumed_run_id, rejoin_timeout, failure_domain,
+                                   is_task_of_step)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 

@@ -134,8 +134,7 @@ void Coordinator::evacuate_overdue_nodes(const SubtreeProgress& progress) {
   if (state_.history.departures.empty() || node_.get_time() - start_time_ < node_.config.failure_timeout) return;
   const Duration timeout =
       may_lose_copies(list_terminating_nodes(progress).size()) ? last_copy_handover_timeout : drain_timeout;
-  const bool is_replicating_outputs =
-      is_sharing_outdated_ || (state_.checkpoint && state_.checkpoint->has_unreplicated_outputs);
+  const bool is_replicating_outputs = is_sharing_outdated_ || node_.has_unreplicated_outputs(state_);
   const std::vector<MemberState> states = member_.list_states();
   for (const auto& [node, departure] : state_.history.departures) {
     if (states.at(node) != MemberState::handing_over || departure.is_drain ||
@@ -156,8 +155,10 @@ void Coordinator::advance_membership() {
 void Coordinator::update_output_holder() {
   std::optional<Member> holder;
   for (const Member& spare : state_.spares) {
+    // An excluded holder slows the run, but one that is leaving gets no other chance to copy its outputs.
     if (member_.get_children().at(spare.node).subtree.progress.is_output_holder &&
-        !state_.history.is_excluded(spare.node))
+        (!state_.history.is_excluded(spare.node) ||
+         (state_.history.is_leaving(spare) && !state_.history.unfit_nodes.contains(spare.node))))
       holder = spare;
   }
   if (holder && !(state_.checkpoint && state_.checkpoint->has_missing_outputs)) holder.reset();

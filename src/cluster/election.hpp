@@ -27,6 +27,7 @@ class Election {
 
   [[nodiscard]] bool is_probing() const { return stage_ == Stage::probing; }
   [[nodiscard]] bool is_lost() const { return stage_ == Stage::lost; }
+  [[nodiscard]] bool is_quorum_missing() const { return is_probing() && !majority_time_; }
   [[nodiscard]] bool is_viable() const;
   /// Whether a newly started agent has answered.
   [[nodiscard]] bool has_restarted_node() const;

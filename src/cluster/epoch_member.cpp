@@ -498,6 +498,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
     total.progress.unfitness = node_.fitness.cause;
     total.progress.is_shared_state_visible = is_shared_state_visible_;
     total.progress.is_output_holder = node_.is_output_holder(state_.history);
+    total.progress.sole_files = sole_files_;
     total.progress.directory_hash = node_.hash_directories();
   }
   total.heartbeat_delay = node_.timeout.get_own_delay();
@@ -582,6 +583,8 @@ void EpochMember::describe_membership(RunStatus& status) const {
   }
   status.drained_nodes.assign(state_.history.drained_nodes.begin(), state_.history.drained_nodes.end());
   status.unfit_nodes = state_.history.unfit_nodes;
+  status.needed_disks = state_.history.needed_disks;
+  status.target_active_count = state_.history.get_target_active_count(node_.config);
   status.removed_nodes.assign(removed_nodes.begin(), removed_nodes.end());
 }
 

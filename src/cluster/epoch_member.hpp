@@ -151,6 +151,7 @@ class EpochMember {
   RootObserver* root_observer_ = nullptr;
   std::uint64_t printed_line_count_;
   std::optional<std::uint32_t> rank_;
+  const SoleFiles sole_files_ = rank_ ? SoleFiles{} : node_.find_sole_files(start_.state);
   std::optional<NodeId> parent_;
   Silence parent_silence_;
   Duration run_heartbeat_delay_{0};

@@ -406,6 +406,21 @@ bool has_stale_line_count(const NodeState& state, const RunHistory& history, con
           has_any(promises, has_seen_completion));
 }
 
+/// Returns the RunHistory::interrupted_branch of the new command of `start`.
+std::optional<std::pair<std::uint64_t, std::uint64_t>> find_interrupted_branch(const AgentConfig& config,
+                                                                               const RunHistory& previous_history,
+                                                                               const EpochStart& start) {
+  const std::optional<Checkpoint>& checkpoint = start.state.checkpoint;
+  const bool may_have_other_lines = config.is_changed_program_accepted ||
+                                    previous_history.argument_hash != config.argument_hash ||
+                                    (!start.last_lines.hashes.empty() && start.last_lines.command_hash == 0);
+  if (!checkpoint || checkpoint->get_record().epoch >= previous_history.first_epoch || !config.resume_name.empty() ||
+      may_have_other_lines)
+    return std::nullopt;
+  if (previous_history.output_branch == checkpoint->output.branch) return previous_history.interrupted_branch;
+  return std::pair(previous_history.output_branch, start.printed_line_count);
+}
+
 /// Selects the branch of standard output that `start` continues. `is_rewound`: the run goes back to an earlier
 /// checkpoint, so lines that were printed after it are no repeats.
 void choose_output_branch(const RunHistory& previous_history, bool is_rewound, EpochStart& start) {
@@ -415,6 +430,8 @@ void choose_output_branch(const RunHistory& previous_history, bool is_rewound, E
     start.printed_line_count = previous_history.parent_branch_line_count;
   history.output_branch = is_rewound ? history.first_epoch : head_branch;
   history.parent_branch_line_count = is_rewound ? std::exchange(start.printed_line_count, 0) : 0;
+  if (is_rewound && history.interrupted_branch)
+    std::tie(history.output_branch, start.printed_line_count) = *history.interrupted_branch;
 }
 
 /// Returns the `--resume-from` with which a quorum has started, if the agents that are still running had another one.
@@ -546,11 +563,11 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
   if (!is_first_start && has_all_states && has_any(responses, &ProbeResponse::is_resume) && tolerates_damage(1))
     return true;
   if (!is_first_start && wait_time >= config.failure_timeout && (has_all_states || tolerates_damage(2))) return true;
-  if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The intact disks are a quorum, so one of them has saved any later membership unless it was rolled back too.
-  if (!is_first_start && has_all_voters &&
+  if (!is_first_start && has_all_voters && wait_time >= config.failure_timeout && tolerates_damage(0) &&
       std::ranges::all_of(voters, [&](NodeId node) { return responses.at(node).is_resume; }))
     return true;
+  if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
   return tolerates_damage(1) || (config.is_metadata_store_external && run.latest != nullptr &&
                                  run.latest->state.checkpoint && !run.latest->is_relocated);
@@ -589,6 +606,7 @@ void record_member(const AgentConfig& config, const Member& member, bool is_curr
   if (!config.has_launcher && !history.shared_argument_hash) history.node_argument_hashes.emplace(node, argument_hash);
   history.drained_nodes.erase(node);
   history.directory_hashes.erase(node);
+  history.needed_disks.erase(node);
   history.failure_domains.erase(node);
   if (!failure_domain.empty()) history.failure_domains[node] = failure_domain;
 }
@@ -672,6 +690,7 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
     outcome.is_mismatch = true;
     return outcome;
   }
+  if (!is_in_progress) history.interrupted_branch = find_interrupted_branch(config, quorum.history, start);
   if (const bool is_fallback = failure && failure->mismatch; is_fallback || !is_in_progress)
     choose_output_branch(quorum.history, is_fallback || !history.resume_name.empty(), start);
   if (!is_in_progress && !is_resume) start.printed_line_count = 0;

@@ -15,8 +15,6 @@ namespace {
 
 /// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
 constexpr NodeId independent_candidate_count = 5;
-/// A new agent waits so long for the other nodes of its command, although its run has ended.
-constexpr Duration ended_run_timeout = std::chrono::seconds(10);
 /// A node without a state adds nothing to an election, and its probes would delay a coordinator that is only busy.
 constexpr Duration added_node_election_delay = std::chrono::minutes(1);
 

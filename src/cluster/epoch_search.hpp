@@ -35,6 +35,8 @@ class EpochSearch {
   /// When process_events() is due without an event.
   [[nodiscard]] Duration get_wake_time() const { return election_ || succession_ ? Duration::max() : election_time_; }
   [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
+  /// Whether this agent is a candidate that has not reached a quorum.
+  [[nodiscard]] bool is_quorum_missing() const { return election_ && election_->is_quorum_missing(); }
   /// Whether the other agents seem to have exited while this one was paused or cut off. With a launcher, which would
   /// take an outcome for that of the run, process_events() returns none for this.
   [[nodiscard]] bool has_missed_outcome() const;

@@ -54,6 +54,8 @@ struct RunStatus {
   /// The epoch has not acknowledged its first checkpoint again. No disk records an acknowledgement, so until then
   /// `last_acknowledged_position` may be that of the checkpoint before.
   bool is_restoring = false;
+  std::map<NodeId, std::string> needed_disks{};  ///< See RunHistory.
+  std::uint32_t target_active_count = 0;
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

@@ -20,6 +20,15 @@ std::vector<NodeId> subtract_nodes(const std::set<NodeId>& nodes, const std::set
   return difference;
 }
 
+// `sharing` is unknown until the command has written an output.
+bool are_files_shared(const Node& node, Sharing sharing, const SoleFiles& files) try {
+  if (node.config.output_location == OutputLocation::shared) return true;
+  return sharing == Sharing::unknown ? node.platform.get_disk().exists(files.witness_path)
+                                     : sharing == Sharing::verified;
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace
 
 MembershipChanger::MembershipChanger(Node& node, EpochMember& member, CheckpointCommitter& committer)
@@ -58,7 +67,8 @@ void MembershipChanger::add_departures(const std::vector<NodeId>& nodes, bool is
   std::map<NodeId, Departure> departures = state_.history.departures;
   for (const NodeId node : nodes) {
     const bool is_member = incarnations.contains(node);
-    if (!is_member && (node >= count_nodes(node_.config, membership_) || membership_.non_voters.contains(node)))
+    // A node that has lost its vote may only be cut off.
+    if (!is_member && (node >= count_nodes(node_.config, membership_) || state_.history.drained_nodes.contains(node)))
       continue;
     const Departure departure{is_member ? incarnations.at(node) : 0, is_drain, node_.get_run_time().value()};
     const auto [entry, is_new] = departures.emplace(node, departure);
@@ -144,6 +154,10 @@ std::set<NodeId> MembershipChanger::choose_non_voters() const {
     const bool is_orderly = departure.is_drain || departure.is_released || member_.get_children().contains(node);
     if (is_orderly && are_copies_rebuilt(node)) next.non_voters.insert(node);
   }
+  // An overdue node is released before its copies are rebuilt, which may be after its departure has expired.
+  for (const NodeId node : state_.history.drained_nodes) {
+    if (are_copies_rebuilt(node)) next.non_voters.insert(node);
+  }
   const auto has_quorum = [&] { return create_quorum(node_.config, next).is_reached_by(staying_nodes); };
   // Two voters survive no more failures than three of which one is absent, and that one may return.
   if (!has_quorum() || storage::count_required_copies(node_.list_storage_peers(staying_members, state_.history)) ==
@@ -192,6 +206,17 @@ bool MembershipChanger::has_staying_copies() const {
          storage::replication_factor;
 }
 
+void MembershipChanger::mark_as_drained(NodeId node, const SoleFiles& files, RunHistory& history) const {
+  const AgentConfig& config = node_.config;
+  const std::string& host = config.get_node(node).host;
+  if (!history.drained_nodes.insert(node).second || host == config.get_node(config.id).host) return;
+  if (state_.checkpoint && state_.checkpoint->has_missing_outputs && host == history.output_host) {
+    history.needed_disks[node] = "earlier output files";
+  } else if (!files.description.empty() && !are_files_shared(node_, history.sharing, files)) {
+    history.needed_disks[node] = files.description;
+  }
+}
+
 void MembershipChanger::release_leaving_nodes(bool are_voters_settled) {
   if (state_.history.departures.empty()) return;
   if (!member_.get_quorum().is_reached_by(list_staying_nodes())) return;
@@ -199,17 +224,22 @@ void MembershipChanger::release_leaving_nodes(bool are_voters_settled) {
   const std::vector<MemberState> states = member_.list_states();
   EpochState state = state_;
   for (auto& [node, departure] : state.history.departures) {
+    if (departure.is_drain && states.at(node) == MemberState::removed && are_voters_settled)
+      mark_as_drained(node, {}, state.history);
     const bool is_overdue = !departure.is_drain && node_.get_run_time().value() >= departure.run_time + drain_timeout;
     if (states.at(node) != MemberState::providing_copies ||
         (state_.output_holder && state_.output_holder->node == node) ||
         !((are_voters_settled && are_copies_rebuilt(node)) || (is_overdue && may_release_overdue)))
       continue;
     departure.is_released = true;
-    state.history.drained_nodes.insert(node);
+    const SubtreeProgress& progress = member_.get_children().at(node).subtree.progress;
+    mark_as_drained(node, progress.sole_files, state.history);
     if (!node_.config.has_launcher && node < node_.config.nodes.size())
-      state.history.directory_hashes[node] = member_.get_children().at(node).subtree.progress.directory_hash;
+      state.history.directory_hashes[node] = progress.directory_hash;
   }
-  if (state.history.departures != state_.history.departures) member_.apply_state(std::move(state));
+  if (state.history.departures != state_.history.departures ||
+      state.history.drained_nodes != state_.history.drained_nodes)
+    member_.apply_state(std::move(state));
 }
 
 void MembershipChanger::advance(bool may_change_voters) {

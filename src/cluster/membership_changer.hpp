@@ -37,6 +37,8 @@ class MembershipChanger {
   void change_voters(const std::set<NodeId>& non_voters);
   /// Whether each file has a copy on a node that stays, although some copies are yet to be rebuilt.
   [[nodiscard]] bool has_staying_copies() const;
+  /// Also notes the outputs that only the machine of `node` has.
+  void mark_as_drained(NodeId node, const SoleFiles& files, RunHistory& history) const;
   /// Releases the leaving spares whose copies are rebuilt if `are_voters_settled`, and the overdue ones that it can.
   void release_leaving_nodes(bool are_voters_settled);
   /// Proposes the next version of the membership, if one is due. Returns whether the voters need no further change.

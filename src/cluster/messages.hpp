@@ -127,6 +127,8 @@ struct RunHistory : RunIdentity {
   /// branch, because equal indices then have different lines.
   std::uint64_t output_branch = 0;
   std::uint64_t parent_branch_line_count = 0;  ///< Applies again if `output_branch` never commits a checkpoint.
+  /// The `output_branch` and line count of the command that this one continues, if that has committed no checkpoint.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> interrupted_branch{};
   /// The latest epoch whose checkpoint, or lack of one, supersedes the unacknowledged records of all earlier epochs.
   /// Its tasks may have replaced the outputs of those.
   std::uint64_t superseding_epoch = 0;
@@ -157,6 +159,7 @@ struct RunHistory : RunIdentity {
   std::map<NodeId, Departure> departures{};
   std::set<NodeId> drained_nodes{};                       ///< Those whose last agent has been released.
   std::map<NodeId, std::uint64_t> directory_hashes{};     ///< Node::hash_directories() of the drained listed nodes.
+  std::map<NodeId, std::string> needed_disks{};           ///< Of drained nodes: the outputs that no other machine has.
   std::set<NodeId> former_coordinators{};                 ///< Since `first_epoch`. They have delivered some outputs.
   std::optional<std::uint32_t> requested_active_count{};  ///< By `reprise resize`.
   std::uint32_t expected_node_count = 0;                  ///< The highest of any MembershipRequest.
@@ -199,10 +202,15 @@ struct CommandEnd {
   std::uint64_t epoch = 0;
 };
 
-/// See notify_silent_nodes().
+/// See notify_absent_nodes().
 struct EndNotice {
   CommandEnd end;
-  std::vector<NodeId> nodes;
+  bool is_success = false;
+  bool is_unconfirmed = false;   ///< See OutcomeRelease.
+  std::uint64_t start_hash = 0;  ///< Node::hash_start() of the announcer.
+  std::set<NodeId> senders{};
+  NodeId sender = 0;
+  std::vector<NodeId> absent_nodes{};
   std::vector<Address> added_nodes{};  ///< See AgentConfig.
 };
 
@@ -222,6 +230,7 @@ struct NodeState {
   std::optional<bool> are_outputs_local{};      ///< In `last_epoch`. Empty up to version 0.4.0.
   /// The last RunHistory::output_epoch in which this node had rank 0. Empty up to version 0.7.0.
   std::optional<std::uint64_t> output_epoch{};
+  bool has_untracked_outputs = false;  ///< This machine has had rank 0 under version 0.7.0 or earlier.
 
   [[nodiscard]] std::uint64_t get_output_epoch() const { return output_epoch.value_or(rank == 0 ? last_epoch : 0); }
   /// Whether the agent has received the outcome of the command that ran `last_epoch`.
@@ -302,7 +311,7 @@ struct Outcome {
   /// The program has succeeded, but other nodes may be repeating its work, and need the run's files. It is not sent.
   bool is_unconfirmed = false;
   bool is_mismatch = false;  ///< The program matches none of the checkpoints that the command may choose.
-  /// Set on the announcer if some machines have not answered. It is not sent.
+  /// Set if this node is one of its senders. It is not sent.
   std::optional<EndNotice> end_notice{};
 };
 
@@ -502,6 +511,12 @@ enum class StandbyState : std::uint8_t {
   ready,
   failed  ///< Several processes in a row have not reached a checkpoint.
 };
+/// Files of an earlier command on one machine, of which the checkpoints have no copies.
+struct SoleFiles {
+  std::string description;   ///< Empty if there are none.
+  std::string witness_path;  ///< Another machine that has this path is likely to share the files.
+  bool operator==(const SoleFiles&) const = default;
+};
 /// The part of a SubtreeState whose changes are sent at once.
 struct SubtreeProgress {
   std::uint64_t saved_sequence = 0;  ///< All nodes have fsynced the checkpoint with this sequence number.
@@ -524,6 +539,7 @@ struct SubtreeProgress {
   std::optional<bool> is_shared_state_visible;
   bool is_output_holder = false;             ///< Of a spare. See Node::is_output_holder().
   std::uint64_t directory_hash = 0;          ///< Of a spare. See Node::hash_directories().
+  SoleFiles sole_files;                      ///< Of a spare.
   Sharing sharing = Sharing::unknown;        ///< The highest of any program.
   std::uint64_t saved_membership_count = 0;  ///< All nodes have fsynced the Membership whose version is one less.
   bool operator==(const SubtreeProgress&) const = default;
@@ -580,11 +596,12 @@ struct OutcomeAck {
 struct OutcomeRelease {
   std::uint64_t epoch = 0;
   bool is_unconfirmed = false;  ///< The nodes that have not acknowledged the outcome are a quorum.
+  std::optional<EndNotice> end_notice{};
 };
 
-using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
-                             SubtreePromise, OutcomeRelease, FileNotes, CommandEnd, JoinRefusal, MembershipRequest,
-                             HostList, PromiseDelay, JoinAck>;
+using Message =
+    std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
+                 SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest, SubtreePromise,
+                 OutcomeRelease, FileNotes, EndNotice, JoinRefusal, MembershipRequest, HostList, PromiseDelay, JoinAck>;
 
 }  // namespace reprise::cluster

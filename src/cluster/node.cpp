@@ -103,6 +103,7 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   const bool is_same_run = state.history.run_id == epoch.history.run_id;
   state.output_epoch = is_same_run ? state.get_output_epoch() : 0;
   if (!is_same_run) coordinator_epoch = 0;
+  state.has_untracked_outputs &= is_same_run;
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
   state.location = config.get_location();
   state.are_outputs_local = config.output_location == OutputLocation::local;
@@ -136,9 +137,29 @@ std::uint64_t Node::generate_random_number() const {
   return number;
 }
 
+SoleFiles Node::find_sole_files(const EpochState& epoch) const try {
+  if (config.is_local || !epoch.checkpoint || state.history.run_id != epoch.history.run_id) return {};
+  if (state.has_untracked_outputs)
+    return {"the outputs that an earlier version of Reprise has written", config.directory};
+  const Path list_path = Path(config.directory).parent_path() / collected_files_name;
+  if (config.output_location == OutputLocation::local && platform.get_disk().exists(list_path))
+    return {"the outputs that `reprise collect` has brought there", list_path};
+  const std::vector<BranchFork> forks = epoch.checkpoint->get_record().forks;
+  const std::string path =
+      coordinator_epoch == 0 || forks.empty() ? "" : host.find_other_branch_output(epoch.history.run_id, forks);
+  return path.empty() ? SoleFiles{} : SoleFiles{"outputs of an earlier command, such as " + path, path};
+} catch (const std::system_error&) {  // The disk has failed.
+  return {};
+}
+
 std::uint64_t Node::hash_directories() const {
   const std::string paths = config.directory + '\n' + working_directory_.native();
   return XXH3_64bits(paths.data(), paths.size()) | 1U;
+}
+
+std::uint64_t Node::hash_start() const {
+  const std::string paths = Path(config.directory).parent_path().native() + '\n' + working_directory_.native();
+  return XXH3_64bits_withSeed(paths.data(), paths.size(), config.get_repeat_hash());
 }
 
 std::string Node::describe(NodeId node) const {

@@ -48,8 +48,17 @@ class Node {
   [[nodiscard]] bool is_output_holder(const RunHistory& history) const {
     return coordinator_epoch != 0 && coordinator_epoch >= history.output_epoch;
   }
+  /// For rank 0: whether only its disk has some outputs. A holder that has just got that rank back has yet to say so.
+  [[nodiscard]] bool has_unreplicated_outputs(const EpochState& epoch) const {
+    return epoch.checkpoint &&
+           (epoch.checkpoint->has_unreplicated_outputs ||
+            (epoch.sequence == 1 && epoch.checkpoint->has_missing_outputs && is_output_holder(epoch.history)));
+  }
+  [[nodiscard]] SoleFiles find_sole_files(const EpochState& epoch) const;
   /// Identifies the node's directory and its working directory.
   [[nodiscard]] std::uint64_t hash_directories() const;
+  /// Identifies the program's arguments, the run directory and the working directory, which most machines have alike.
+  [[nodiscard]] std::uint64_t hash_start() const;
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
   [[nodiscard]] std::vector<StoragePeer> list_storage_peers(const std::vector<Member>& members,

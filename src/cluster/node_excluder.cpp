@@ -91,7 +91,7 @@ void NodeExcluder::exclude_culprits(const HealthEvidence& evidence, bool is_runn
   if (state_.is_stopping || report.is_final) return;
   for (const Symptom& culprit : choose_culprits(node_.config, evidence)) {
     // Only rank 0 can give copies to the outputs on its disk.
-    if (culprit.node == node_.config.id && state_.checkpoint && state_.checkpoint->has_unreplicated_outputs) continue;
+    if (culprit.node == node_.config.id && node_.has_unreplicated_outputs(state_)) continue;
     if (report.is_finishing && culprit.kind != Degradation::blocked_thread) continue;
     const Member& member = *std::ranges::find(member_.get_active_nodes(), culprit.node, &Member::node);
     history.degraded_nodes[culprit.node] = {culprit.kind, culprit.description, member.incarnation};

@@ -74,7 +74,7 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
     endpoint_.send(event.connection, create_echo(platform_, event.data), echo_frame_type);
     return std::nullopt;
   }
-  // From notify_silent_nodes(), whose connections must not replace those of an agent on its node.
+  // From notify_absent_nodes(), whose connections must not replace those of an agent on its node.
   if (peer == any_node && event.kind == ConnectionEvent::Kind::frame)
     return Delivery{config_.id, decode<Message>(event.data)};
   if (peer == joining_node && event.kind == ConnectionEvent::Kind::frame)

@@ -5,6 +5,12 @@
 #include "cluster/checkpoint_choice.hpp"
 
 namespace reprise::cluster {
+namespace {
+
+/// Each is on another machine, since the coordinator's may be gone when an absent node returns.
+constexpr std::size_t max_notice_sender_count = 3;
+
+}  // namespace
 
 Shutdown::Shutdown(Node& node, Outcome outcome, const Route& route)
     : node_(node),
@@ -28,12 +34,16 @@ void Shutdown::report_incomplete_outputs() {
   const AgentConfig& config = node_.config;
   const RunHistory& history = node_.state.history;
   const NodeId coordinator = outcome_.rank_zero_id;
-  if (outcome_.exit_status != 0 || !node_.is_current || !history.has_separate_outputs(config)) return;
+  if (outcome_.exit_status != 0 || !node_.is_current) return;
   if (node_.state.checkpoint && node_.state.checkpoint->has_missing_outputs) return;  // The coordinator has warned.
+  for (const auto& [node, outputs] : history.needed_disks) {
+    if (config.id == coordinator) node_.log(fmt::format("warning: only {} has {}", node_.describe(node), outputs));
+  }
+  if (!history.has_separate_outputs(config)) return;
   for (const NodeId node : history.former_coordinators) {
     // A launcher also hears of the machines that have left.
     if (config.id != (config.has_launcher ? coordinator : node) ||
-        config.get_node(node).host == config.get_node(coordinator).host)
+        config.get_node(node).host == config.get_node(coordinator).host || history.needed_disks.contains(node))
       continue;
     node_.log(fmt::format("the output files on {} are incomplete; the complete ones are on {}", node_.describe(node),
                           node_.describe(coordinator)));
@@ -71,6 +81,7 @@ void Shutdown::handle_message(NodeId peer, const Message& message) {
   if (const auto* release = std::get_if<OutcomeRelease>(&message)) {
     is_released_ = true;
     is_unconfirmed_ = release->is_unconfirmed;
+    end_notice_ = release->end_notice;
   }
   if (const auto* acknowledgement = std::get_if<OutcomeAck>(&message)) {
     awaited_children_.erase(peer);
@@ -82,8 +93,7 @@ void Shutdown::handle_message(NodeId peer, const Message& message) {
   }
 }
 
-void Shutdown::handle_lost_peer(NodeId peer, bool is_refused) {
-  if (is_refused) refusing_nodes_.insert(peer);
+void Shutdown::handle_lost_peer(NodeId peer) {
   awaited_children_.erase(peer);
   if (recipients_.erase(peer) != 0) pending_outcome_acks_.erase(peer);
 }
@@ -99,26 +109,36 @@ bool Shutdown::process_events() {
   if (source_ ? elapsed_time >= 2 * timeout : elapsed_time >= timeout || pending_outcome_acks_.empty())
     is_released_ = true;
   if (!is_released_) return false;
-  const std::set<NodeId>& informed_nodes = acknowledgement_.nodes;
-  if (!source_) is_unconfirmed_ = !node_.get_quorum().is_reached_by(informed_nodes);
-  node_.peers.send({recipients_.begin(), recipients_.end()}, OutcomeRelease{outcome_.epoch, is_unconfirmed_});
+  if (!source_) {
+    is_unconfirmed_ = !node_.get_quorum().is_reached_by(acknowledgement_.nodes);
+    end_notice_ = create_end_notice();
+  }
+  node_.peers.send({recipients_.begin(), recipients_.end()},
+                   OutcomeRelease{outcome_.epoch, is_unconfirmed_, end_notice_});
   return true;
 }
 
-// A quorum that lacks the outcome may go on with the run. The agents of a launcher exit with it.
+// The agents of a launcher exit with it.
 std::optional<EndNotice> Shutdown::create_end_notice() const {
-  if (source_ || is_unconfirmed_ || node_.config.has_launcher || !node_.is_current || outcome_.run_id.empty())
-    return std::nullopt;
-  EndNotice notice{node_.state.command_end, {}, node_.config.added_nodes};
-  for (NodeId node = 0; node < node_.config.get_node_count(); ++node) {
-    if (!acknowledgement_.nodes.contains(node) && !refusing_nodes_.contains(node)) notice.nodes.push_back(node);
+  const AgentConfig& config = node_.config;
+  if (config.has_launcher || !node_.is_current || outcome_.run_id.empty()) return std::nullopt;
+  EndNotice notice{
+      node_.state.command_end, outcome_.exit_status == 0, is_unconfirmed_, node_.hash_start(), {config.id}};
+  notice.added_nodes = config.added_nodes;
+  std::set<std::string> hosts{config.get_node(config.id).host};
+  for (NodeId node = config.get_node_count(); node-- > 0;) {
+    if (!acknowledgement_.nodes.contains(node)) {
+      notice.absent_nodes.push_back(node);
+    } else if (notice.senders.size() < max_notice_sender_count && hosts.insert(config.get_node(node).host).second) {
+      notice.senders.insert(node);
+    }
   }
-  return notice.nodes.empty() ? std::nullopt : std::optional(std::move(notice));
+  return notice.absent_nodes.empty() ? std::nullopt : std::optional(std::move(notice));
 }
 
 Outcome Shutdown::get_outcome() const {
   Outcome outcome = outcome_;
-  outcome.end_notice = create_end_notice();
+  if (end_notice_ && end_notice_->senders.contains(node_.config.id)) outcome.end_notice = end_notice_;
   outcome.is_unconfirmed = outcome.exit_status == 0 && is_unconfirmed_;
   // A launcher sees the start of a later epoch itself.
   if (!outcome.is_unconfirmed || node_.config.has_launcher) return outcome;

@@ -24,8 +24,7 @@ class Shutdown {
   Shutdown(Node& node, Outcome outcome, const Route& route);
 
   void handle_message(NodeId peer, const Message& message);
-  /// With `is_refused`, the machine of `peer` is up but runs no agent.
-  void handle_lost_peer(NodeId peer, bool is_refused);
+  void handle_lost_peer(NodeId peer);
   /// Call after every event. Returns whether the agent may exit.
   bool process_events();
 
@@ -47,7 +46,7 @@ class Shutdown {
   std::set<NodeId> pending_outcome_acks_;  ///< On the announcer, the members that may lack the outcome.
   OutcomeAck acknowledgement_{{node_.config.id}};
   std::set<NodeId> recipients_;  ///< They wait for this agent's OutcomeRelease.
-  std::set<NodeId> refusing_nodes_;
+  std::optional<EndNotice> end_notice_;
   bool is_tree_finished_ = false;
   bool is_released_ = false;
   bool is_unconfirmed_ = false;  ///< See OutcomeRelease.

@@ -29,6 +29,7 @@ NodeState read_state(Disk& disk, const AgentConfig& config, const Path& director
     if (!config.is_restart) throw;  // Within a run, the other nodes do not rely on this disk.
   }
   NodeState state = body ? decode<NodeState>(*body) : NodeState{};
+  state.has_untracked_outputs |= state.rank == 0 && !state.output_epoch;
   if (state.checkpoint && state.checkpoint->lineage.epoch == 0)
     state.checkpoint->lineage.epoch = state.checkpoint->get_record().epoch;
   return state;
@@ -38,6 +39,7 @@ NodeState read_state(Disk& disk, const AgentConfig& config, const Path& director
 void adopt_state(NodeState& state, NodeState other) {
   other.promised_epoch = std::max(other.promised_epoch, state.promised_epoch);
   other.output_epoch = other.history.run_id == state.history.run_id ? state.get_output_epoch() : 0;
+  other.has_untracked_outputs = state.has_untracked_outputs;
   other.rank.reset();
   state = std::move(other);
 }
@@ -47,6 +49,7 @@ void merge_extra_state(NodeState& state, NodeState other) {
   if (state.last_epoch != 0 && !is_same_run(state.get_identity(), other.get_identity()) &&
       !other.history.has_overwritten(state.history.run_id))
     return;
+  state.has_untracked_outputs |= other.has_untracked_outputs;
   std::optional<Checkpoint> checkpoint = other.checkpoint;
   const bool is_other_run = state.history.run_id != other.history.run_id;
   if (!is_other_run && other.last_epoch < state.history.superseding_epoch) checkpoint.reset();

@@ -36,6 +36,22 @@ TEST(StateFile, SurvivesTheCorruptionOfOneCopy) {
   EXPECT_EQ(load_state(get_system_disk(), config).last_epoch, 0);
 }
 
+TEST(StateFile, RemembersThatAnEarlierVersionHasHadRankZero) {
+  const testing::TemporaryDirectory directory;
+  AgentConfig config;
+  config.directory = directory / "node";
+  save_epoch(config, 3);
+  NodeState state = load_state(get_system_disk(), config);
+  state.rank.reset();
+  state.output_epoch = 3;
+  StateFile(get_system_platform(), config, [] {}).save_state(state);
+  EXPECT_TRUE(load_state(get_system_disk(), config).has_untracked_outputs);
+  state.rank = 0;
+  state.has_untracked_outputs = false;
+  StateFile(get_system_platform(), config, [] {}).save_state(state);
+  EXPECT_FALSE(load_state(get_system_disk(), config).has_untracked_outputs);
+}
+
 TEST(StateFile, ADeposedCoordinatorCannotRollBackTheSharedDirectory) {
   const testing::TemporaryDirectory directory;
   AgentConfig config;

@@ -79,6 +79,10 @@ INSTANTIATE_TEST_SUITE_P(ChurnSchedule, ClusterSimulationScheduleTest, split_see
 INSTANTIATE_TEST_SUITE_P(ReclamationSchedule, ClusterSimulationScheduleTest, split_seeds({"reclamation"}, 40, 10),
                          format_range_name);
 
+// A terminated node is released before a checkpoint has rebuilt its copies, and must still lose its vote.
+INSTANTIATE_TEST_SUITE_P(OverdueRelease, ClusterSimulationScheduleTest,
+                         ::testing::Values(SeedRange{"reclamation", 217, 1}), format_range_name);
+
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   const auto summary = simulate_seeds(0, seeds_per_test, "standby");
   EXPECT_GT(summary["promotions"], seeds_per_test);

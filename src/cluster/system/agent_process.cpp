@@ -161,6 +161,10 @@ class SystemHost final : public Host {
     exit_process(false);
   }
 
+  std::string find_other_branch_output(const std::string& run_id, const std::vector<BranchFork>& forks) override {
+    return cluster::find_other_branch_output(config_.agent, run_id, forks);
+  }
+
   bool is_termination_requested() override { return is_termination_requested_; }
 
   void delete_earlier_run(const RunHistory& run, bool is_first) override {

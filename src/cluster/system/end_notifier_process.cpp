@@ -36,7 +36,7 @@ int run_end_notifier() {
   closefrom(STDERR_FILENO + 1);
   check_system_call(daemon(0, 0), "cannot start a background process");
   // The next agent of this node removes the marker.
-  notify_silent_nodes(get_system_platform(), config, notice, [&] { return !exists(marker_path); });
+  notify_absent_nodes(get_system_platform(), config, notice, [&] { return !exists(marker_path); });
   return 0;
 }
 

@@ -1,4 +1,4 @@
-// The background process that runs notify_silent_nodes() after the coordinator's agent has exited.
+// The background process that runs notify_absent_nodes() after an agent has exited.
 #pragma once
 
 #include "cluster/messages.hpp"

@@ -11,6 +11,7 @@
 #include "files/server/file_backups.hpp"
 #include "files/server/file_server.hpp"
 #include "files/server/local_file_system.hpp"
+#include "files/server/publication_log.hpp"
 #include "identity/pinned_code.hpp"
 
 namespace reprise::cluster {
@@ -178,6 +179,17 @@ std::uint64_t read_journal_epoch(const AgentConfig& agent) {
                                       load_state(get_system_disk(), agent).history.run_id, fs::current_path(ignored),
                                       {});
   return journal.read_last_epoch();
+}
+
+std::string find_other_branch_output(const AgentConfig& agent, const std::string& run_id,
+                                     const std::vector<BranchFork>& forks) {
+  const Path working_directory = fs::current_path();
+  const files::VersionJournal journal(get_journal_parent_directory(agent), run_id, working_directory, {});
+  const auto is_of_other_branch = [&](files::CheckpointKey task) {
+    return !is_descendant({.position = UINT64_MAX, .origin_epoch = UINT64_MAX},
+                          {.position = task.position + 1, .origin_epoch = task.epoch}, forks);
+  };
+  return files::find_present_output(journal, working_directory, is_of_other_branch).value_or("");
 }
 
 bool prepare_program_files(const AgentConfig& agent) {

@@ -51,6 +51,10 @@ class ProgramFiles {
 /// The last epoch in which the run of `agent` has changed files outside tasks, or 0.
 std::uint64_t read_journal_epoch(const AgentConfig& agent);
 
+/// See Host::find_other_branch_output().
+std::string find_other_branch_output(const AgentConfig& agent, const std::string& run_id,
+                                     const std::vector<BranchFork>& forks);
+
 // An agent calls these at its start and at its end.
 /// Returns whether it has linked the journal of file versions, which no live run was using then.
 bool prepare_program_files(const AgentConfig& agent);

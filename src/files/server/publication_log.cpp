@@ -215,4 +215,18 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
   return std::nullopt;
 }
 
+std::optional<std::string> find_present_output(const VersionJournal& journal, const std::string& working_directory,
+                                               const std::function<bool(CheckpointKey)>& is_selected) {
+  const Path log_path = journal.find_output_directory().parent_path() / log_name;
+  if (!exists(log_path)) return std::nullopt;
+  std::optional<std::string> present_path;
+  for_each_path(read_file(get_system_disk(), log_path), [&](std::span<const Record> records) {
+    const Record& last = records.back();
+    if (!present_path && last.header.modification_time != 0 && is_selected(last.header.task) &&
+        read_attributes(expand_path(std::string(last.path), working_directory)).exists())
+      present_path = last.path;
+  });
+  return present_path;
+}
+
 }  // namespace reprise::files

@@ -50,4 +50,8 @@ class PublicationLog {
 std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
                                                CheckpointKey checkpoint);
 
+/// Returns an output that exists on this machine, and whose last version is from a task that `is_selected`.
+std::optional<std::string> find_present_output(const VersionJournal& journal, const std::string& working_directory,
+                                               const std::function<bool(CheckpointKey)>& is_selected);
+
 }  // namespace reprise::files
