@@ -1,28 +1,29 @@
-# A requeued job lost the progress of its interrupted member
+# A requeued job repeats its members, or continued the wrong one
 
-**Found by** a model acting as a tester of the part `backups`, and left open in [bugs-selecting-checkpoints.md](bugs-selecting-checkpoints.md).
+## The interrupted member loses its progress
 
-**Cause.** The repeat of the job's first `--resume-from` evicted the last checkpoint of the interrupted one.
+**Found by** a model acting as a tester of the part `backups`, and left open in [bugs-selecting-checkpoints.md](bugs-selecting-checkpoints.md). It stays open (`backups-requeue-repeats-later-member`).
 
-**Fix.** The first command of a later start marks that checkpoint in the commit record with the job and the key of its command. It is kept, with the copies of its outputs, until that command
-selects it, or a command of another job commits.
+**Cause.** The repeat of the job's first `--resume-from` evicts the last checkpoint of the interrupted one.
 
-| Option | Result |
+**Failed attempt.** c867530d marked that checkpoint in the commit record, kept it, and let the same command of the next start select it. The case passed, and so did one in which both members write the same paths and the script moves them away.
+A model acting as a tester then lost outputs with `rm -rf out` before each member, and with `mv out/*` if the names differ (`requeues-member-lacks-early-outputs`). The repeated script had taken the partial outputs away, which counts as archiving by the user.
+A silent loss is worse than repeated work, so the mark was removed again.
+
+| Other option | Why not |
 | --- | --- |
-| Give the checkpoint a generated name | Not built. It may have one already, and names are never released |
-| Keep the final checkpoint of each finished member too, and return to it | Not built. One more checkpoint for each member, and the wrong outputs as below |
-| Skip a finished command | Not built, for the same reason |
-| Keep only the interrupted one | Chosen |
+| Continue only if no file is missing | Not built. It needs every output, history and file of `main`, before the first repeated command and after the last. They are in three logs, which a launcher on separate disks does not see, and a file that it overlooks is lost silently |
+| Skip a finished command, or return to its final checkpoint | The script `mv out/* member-$m/` would then move member 2's outputs over member 1's |
 
-**Why finished commands are still repeated.** Take the script `for m in 1 2; do reprise run --resume-from spin-up -- model $m; mv out/* member-$m/; done`, requeued during member 2.
-The outputs of member 1 have left the run, and `out/` has those of member 2. Unless the first command computes its outputs again, the script moves member 2's over member 1's, with status 0.
-Reprise sees the same calls from a script that never reads the outputs, so only the script can skip a command. `requeues-finished-member-is-repeated` is expected to fail.
+Reprise sees the same calls from a script that needs the files again and from one that does not, so only the script can skip a command. If it does, the interrupted member continues.
 
-**Two wrong answers of the same kind,** found by reading.
+## Two wrong answers of the same kind
+
+Found by reading.
 
 - Members with equal arguments that differ in their environment had one key. With loop state, the first continued the branch of the second. A key that occurs twice in one start is now ambiguous, and such a command starts from its named checkpoint.
 - With 64 commands after a later `--overwrite`, the first command continued that run. The order of `job-commands` now decides if the lineage is full.
 
-**Tests.** `Bugs.backups-requeue-repeats-later-member`, `Bugs.requeues-continued-member-has-exact-outputs`, `BatchJob.RepeatsAnOverwrittenCommandAlthoughTheLineageIsTruncated`.
+**Tests.** `Bugs.requeues-member-with-equal-arguments-is-continued`, `BatchJob.RepeatsAnOverwrittenCommandAlthoughTheLineageIsTruncated`.
 
-**Cost.** One more checkpoint while a requeued job repeats its earlier commands, and 25 bytes in the record for each kept checkpoint. A retry loop within one start makes its key ambiguous, and so loses its progress at a requeue.
+**Cost.** A retry loop within one start makes its key ambiguous, and so loses its progress at a requeue.

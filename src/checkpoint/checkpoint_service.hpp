@@ -46,9 +46,6 @@ struct CheckpointId {
   /// That first saved it, which tells the branches of a run apart. The writer sets it; it is 0 before version 0.5.
   std::uint64_t origin_epoch = 0;
   bool is_after_load = false;  ///< load_fields() has requested it, and not the program.
-  /// The cluster::JobCommand::get_name() of the command of a requeued job that is to continue from this checkpoint,
-  /// which is kept until then. Only retained checkpoints have one.
-  std::string interrupted_command{};
 };
 
 struct ResumePoint {

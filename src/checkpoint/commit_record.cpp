@@ -11,7 +11,7 @@
 namespace reprise {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckpointId, position, task_count, kind, name, origin_epoch,
-                                                is_after_load, interrupted_command)
+                                                is_after_load)
 
 void to_json(nlohmann::json& json, const BranchFork& fork) {
   json = {fork.epoch, fork.parent_epoch, fork.parent_position};

@@ -112,8 +112,7 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
     // After a resume from an older checkpoint, the later ones stay until the run has made up for them.
     const bool is_ahead = entry.id.position > id.position;
     const bool is_recent = !is_ahead && is_counted(entry.id) && ++count <= kept_count_;
-    const bool is_needed = is_ahead || is_recent || is_fallback || !entry.id.interrupted_command.empty();
-    if (entry.id.name.empty() ? !is_needed : entry.id.name == id.name) continue;
+    if (entry.id.name.empty() ? !is_ahead && !is_recent && !is_fallback : entry.id.name == id.name) continue;
     ids.push_back(entry.id);
     manifest.retained.push_back(entry.content);
     const bool is_expiring = entry.id.kind == CheckpointKind::automatic && entry.id.name.empty() && !is_ahead &&

@@ -7,9 +7,9 @@
 
 #include "checkpoint/stored_state.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "cli/job_command.hpp"
 #include "cli/recorded_membership.hpp"
 #include "cli/run_directory.hpp"
-#include "cluster/job_command.hpp"
 #include "cluster/printed_lines.hpp"
 
 namespace reprise::cli {
@@ -17,18 +17,14 @@ namespace {
 
 constexpr const char* job_commands_name = "job-commands";
 
-using cluster::JobCommand;
-
 /// The result has no key.
-JobCommand parse_job_id(const std::string& job_id) {
-  return cluster::parse_job_command(job_id + ':').value_or(JobCommand{});
-}
+JobCommand parse_job_id(const std::string& job_id) { return parse_job_command(job_id + ':').value_or(JobCommand{}); }
 
 /// The job's commands in all starts.
 std::vector<JobCommand> list_job_commands(const RunCommands& commands, const std::string& job_id) {
   std::vector<JobCommand> job_commands;
   for (const RunCommand& entry : commands) {
-    const std::optional<JobCommand> command = cluster::parse_job_command(entry.id);
+    const std::optional<JobCommand> command = parse_job_command(entry.id);
     if (command && command->job_name == parse_job_id(job_id).job_name) job_commands.push_back(*command);
   }
   return job_commands;
@@ -47,7 +43,7 @@ bool has_start_with_several_commands(const RunCommands& commands, const std::str
 
 /// It is empty without `--job-id`.
 std::string get_command_key(const std::string& command_id) {
-  return cluster::parse_job_command(command_id).value_or(JobCommand{}).key;
+  return parse_job_command(command_id).value_or(JobCommand{}).key;
 }
 
 /// Whether the newest checkpoint is from an earlier start of this `--resume-from`, and not from another member of an
@@ -59,7 +55,7 @@ bool has_saved_own_branch(const JobProgress& progress, const RunOptions& options
 }
 
 std::string format_job_command(const RunOptions& options) {
-  return cluster::parse_job_command(options.command_id).value().get_name();
+  return parse_job_command(options.command_id).value().get_name();
 }
 
 /// The results of format_job_command() for the job's commands that have started a run, oldest first.

@@ -21,7 +21,7 @@ struct JobProgress {
   std::string saved_command_id;          ///< Of the command that has saved that record.
   std::set<std::string> command_keys;    ///< Of the commands that have led to the records with a checkpoint of the job.
   bool are_keys_truncated = false;       ///< A record has `max_command_count` commands, and may lack earlier ones.
-  std::set<std::string> ambiguous_keys;  ///< See cluster::is_key_ambiguous().
+  std::set<std::string> ambiguous_keys;  ///< See is_key_ambiguous().
 
   void merge(const JobProgress& other);
 };

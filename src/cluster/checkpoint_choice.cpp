@@ -1,6 +1,5 @@
 #include "cluster/checkpoint_choice.hpp"
 
-#include "cluster/job_command.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::cluster {
@@ -32,38 +31,6 @@ OutputPosition find_output(const OutputTable& outputs, const CheckpointId& id, c
   return output == outputs.end() ? default_output : output->second;
 }
 
-std::optional<JobCommand> find_last_job_command(const RunCommands& commands) {
-  return commands.empty() ? std::nullopt : parse_job_command(commands.back().id);
-}
-
-/// Returns the record of `state` with the CheckpointId::interrupted_command values that apply to its command.
-CommitRecord mark_interrupted_commands(const EpochState& state) {
-  CommitRecord record = state.checkpoint.value().get_record();
-  const std::optional<JobCommand> command = find_last_job_command(state.history.commands);
-  const std::optional<JobCommand> saver = find_last_job_command(state.checkpoint->lineage.commands);
-  // The script may have moved the outputs of a finished command, so only a repeat gives them to it again.
-  if (command && saver && saver->job_name == command->job_name && saver->restart_count < command->restart_count &&
-      !is_at_end(record.id.kind) && !is_key_ambiguous(state.history.commands, *saver))
-    record.id.interrupted_command = saver->get_name();
-  for (CheckpointId& id : record.retained) {
-    if (!command || !id.interrupted_command.starts_with(command->job_name + ' ') ||
-        (saver && id.interrupted_command == saver->get_name()))
-      id.interrupted_command.clear();
-  }
-  return record;
-}
-
-/// Returns the index of the checkpoint at which an earlier start of the job has interrupted this `--resume-from`.
-std::optional<std::uint32_t> find_interrupted_checkpoint(const EpochState& state) {
-  const std::optional<JobCommand> command = find_last_job_command(state.history.commands);
-  if (!command || state.history.resume_name.empty() || is_key_ambiguous(state.history.commands, *command))
-    return std::nullopt;
-  const CommitRecord record = mark_interrupted_commands(state);
-  const auto id = std::ranges::find(record.retained, command->get_name(), &CheckpointId::interrupted_command);
-  if (id == record.retained.end()) return std::nullopt;
-  return 1 + (id - record.retained.begin());
-}
-
 }  // namespace
 
 bool is_checkpoint_choosable(const EpochState& state) {
@@ -75,10 +42,8 @@ bool is_selection_pending(const EpochState& state) {
 }
 
 CommitRecord get_chosen_record(const EpochState& state) {
-  if (!is_checkpoint_choosable(state)) return state.checkpoint.value().get_record();
-  CommitRecord record = select_checkpoint(mark_interrupted_commands(state), state.history.checkpoint_choice);
-  record.id.interrupted_command.clear();
-  return record;
+  return select_checkpoint(state.checkpoint.value().get_record(),
+                           is_checkpoint_choosable(state) ? state.history.checkpoint_choice : CheckpointChoice{});
 }
 
 OutputPosition get_chosen_output(const EpochState& state) {
@@ -92,7 +57,7 @@ std::optional<std::string> choose_first_checkpoint(EpochState& state) {
   const bool has_ended = record.epoch == state.history.end_epoch;
   CheckpointChoice& choice = state.history.checkpoint_choice;
   try {
-    choice.index = find_interrupted_checkpoint(state).value_or(find_checkpoint(record, state.history.resume_name));
+    choice.index = find_checkpoint(record, state.history.resume_name);
     // The output position of a failed run's final checkpoint follows its error message, so lines would be repeated.
     const auto ancestor = std::ranges::find_if(
         record.retained, [&](const CheckpointId& id) { return is_descendant(record.id, id, record.forks); });

@@ -11,14 +11,13 @@
 namespace reprise::cluster {
 namespace {
 
-/// Whether `state` keeps a checkpoint of another branch that lies after the end of the run or is to be continued,
-/// and whose outputs have copies beyond `released`. Only a return to that checkpoint delivers them.
+/// Whether `state` keeps a checkpoint of another branch that lies after the end of the run, and whose outputs have
+/// copies beyond `released`. Only a return to that checkpoint delivers them.
 bool has_later_checkpoint(const storage::StoredState& state, storage::ReleasePoint released) {
   const std::optional<CommitRecord> record = decode_commit_record(state.record);
   return record && std::ranges::any_of(record->retained, [&](const CheckpointId& id) {
            const storage::ReleasePoint point{id.origin_epoch, id.position};
-           return (id.position > record->id.position || !id.interrupted_command.empty()) &&
-                  (released.epoch == 0 || point > released);
+           return id.position > record->id.position && (released.epoch == 0 || point > released);
          });
 }
 

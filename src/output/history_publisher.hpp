@@ -107,7 +107,7 @@ class HistoryPublisher {
     const std::string path;
     history::HistoryWriter writer;  ///< Guarded by fence_monitor_.
     Mark last_record{};
-    Mark resumed_record{};  ///< The last one before the epoch's checkpoint.
+    Mark resumed_record{};                ///< The last one before the epoch's checkpoint.
     std::uint64_t end_position = 0;       ///< Where the program has last removed or renamed the store.
     std::deque<Mark> unmarked_records{};  ///< Since the last checkpoint.
     std::deque<Mark> marks{};

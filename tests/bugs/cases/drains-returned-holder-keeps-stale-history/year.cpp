@@ -21,7 +21,9 @@ std::int64_t advance_tile(reprise::ReadWrite<std::int64_t> tile, std::int64_t se
   return tile[0];
 }
 
-void write_tile(reprise::Read<std::int64_t> tile, reprise::OutputFile file) { std::ofstream(file.staging_path) << tile[0]; }
+void write_tile(reprise::Read<std::int64_t> tile, reprise::OutputFile file) {
+  std::ofstream(file.staging_path) << tile[0];
+}
 
 int main(int, char** arguments) {
   constexpr std::size_t tile_count = 8;

@@ -6,7 +6,7 @@
 
 #include "checkpoint/run_identity.hpp"
 
-namespace reprise::cluster {
+namespace reprise::cli {
 
 struct JobCommand {
   std::string job_name;
@@ -25,4 +25,4 @@ std::optional<JobCommand> parse_job_command(const std::string& command_id);
 /// an ensemble, whose environments or later inputs differ.
 bool is_key_ambiguous(const RunCommands& commands, const JobCommand& command);
 
-}  // namespace reprise::cluster
+}  // namespace reprise::cli

@@ -1,10 +1,10 @@
-#include "cluster/job_command.hpp"
+#include "cli/job_command.hpp"
 
 #include <algorithm>
 #include <cstdlib>
 #include <set>
 
-namespace reprise::cluster {
+namespace reprise::cli {
 
 std::optional<JobCommand> parse_job_command(const std::string& command_id) {
   const std::size_t key_separator = command_id.rfind(':');
@@ -25,4 +25,4 @@ bool is_key_ambiguous(const RunCommands& commands, const JobCommand& command) {
   });
 }
 
-}  // namespace reprise::cluster
+}  // namespace reprise::cli
