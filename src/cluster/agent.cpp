@@ -137,6 +137,8 @@ class Agent {
       is_refused_ = is_done_ = true;
       return;
     }
+    if (const auto* redirect = std::get_if<Redirect>(&message); redirect != nullptr && is_second_run(*redirect))
+      return end_second_run(*redirect);
     if (const auto* probe = std::get_if<Probe>(&message);
         probe != nullptr && is_other_run(probe->run_id) && find_participation() != nullptr)
       return;
@@ -163,6 +165,22 @@ class Agent {
   [[nodiscard]] bool is_separate_run(const Redirect& invitation) const {
     return node_.state.history.run_id.empty() && invitation.argument_hash == config_.argument_hash &&
            invitation.directory_hash != 0 && invitation.directory_hash != node_.hash_directories();
+  }
+
+  /// Whether this epoch has begun on empty disks, before `invitation` could tell them of their run.
+  [[nodiscard]] bool is_second_run(const Redirect& invitation) {
+    return find_participation() != nullptr && !config_.has_launcher && !config_.is_resume && !config_.is_overwrite &&
+           is_other_run(invitation.run_id) && invitation.argument_hash == config_.argument_hash;
+  }
+
+  void end_second_run(const Redirect& invitation) {
+    const EpochMember& member = find_participation()->member;
+    if (!find_participation()->coordinator) return node_.peers.send(member.get_active_nodes()[0].node, invitation);
+    const std::string message =
+        "these machines have left a run of the same command, which is still in progress and may write the same files. "
+        "To join it, delete their run directories and use --join. Give a separate run another secret or --port";
+    begin_shutdown({member.get_state().epoch, 1, false, message, {}, {}, node_.state.history.run_id},
+                   {.source = {}, .members = get_node_ids(member.list_members())});
   }
 
   /// Whether `run_id` is that of a run which only shares the secret and some addresses with this agent's.

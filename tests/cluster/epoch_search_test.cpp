@@ -1,5 +1,6 @@
 #include "cluster/epoch_search.hpp"
 
+#include "cluster/agent.hpp"
 #include "cluster/mock_host.hpp"
 #include "simulation/simulator/simulation.hpp"
 
@@ -85,6 +86,28 @@ TEST(EpochSearch, HoldsNoElectionWhileTheCoordinatorAcknowledgesItsJoin) {
     });
     ASSERT_TRUE(simulation.run_until([&] { return !process.is_running(); }, 1min));
     EXPECT_NE(has_probe, is_acknowledged);
+  }
+}
+
+TEST(EpochSearch, IgnoresTheRefusalOfAnotherAgentWithItsId) {
+  for (const std::uint64_t incarnation_offset : {0, 1}) {
+    const AgentConfig config = create_search_config();
+    simulation::Simulation simulation(0);
+    simulation.add_machine("host0").start_process([&](Platform& platform) {
+      AgentConfig coordinator_config = config;
+      coordinator_config.id = 0;
+      coordinator_config.listen_host = "host0";
+      Peers peers(platform, coordinator_config, create_credentials(coordinator_config));
+      while (true) {
+        const auto delivery = peers.receive(10ms);
+        if (const Join* join = delivery && delivery->message ? std::get_if<Join>(&*delivery->message) : nullptr)
+          peers.send(config.id, JoinRefusal{"refused", join->incarnation + incarnation_offset});
+      }
+    });
+    ::testing::NiceMock<MockHost> host;
+    const simulation::Process& process =
+        simulation.add_machine("host1").start_process([&](Platform& platform) { run_agent(platform, config, host); });
+    EXPECT_EQ(simulation.run_until([&] { return !process.is_running(); }, 3s), incarnation_offset == 0);
   }
 }
 
