@@ -4,14 +4,18 @@ Its final checkpoint was missing, or lacked what the longer program needs.
 
 ## Long final outputs delete the checkpoint that an extension needs
 
-Case: backups-final-outputs-drop-requested-checkpoint, which is expected to stop. Found by a model tester of the part `backups`. 0.4.0 stops too.
+Case: backups-final-outputs-drop-requested-checkpoint. Found by a model tester of the part `backups`. 0.4.0 stops too.
 
 **Symptom.** An extension is refused, although the program has called `request_checkpoint()` directly after its last step.
 
 **Cause.** `Retention::find_fallbacks` keeps an unnamed requested checkpoint only for 1% of the tasks, or 100,000.
 
-**Fix.** None was built. The runtime cannot tell final outputs from further steps, so an exact rule must always keep the last requested checkpoint. After one early request, that holds a further
-checkpoint and its file versions for the whole run, which `RetentionTest.RequestedCheckpointStaysUntilTheRunIsWellPastIt` excludes. A named checkpoint is always kept.
+**Fix.** It stays for 100,000 tasks, whatever the length of the run. `RetentionTest.RequestedCheckpointStaysUntilTheRunIsWellPastIt` had the 1% as its limit, and now tests both sides of the new one.
+
+**Cost.** A run of under 10 million tasks holds one more checkpoint for longer after a request.
+
+**What remains.** The runtime cannot tell final outputs from further steps, so an exact rule must always keep the last requested checkpoint. That was rejected: after one early request, it
+adds half to the disk space of a large run for all its days. A named checkpoint is always kept.
 
 ## An extension on reordered hosts did not find its earlier outputs
 

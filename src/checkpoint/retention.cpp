@@ -78,8 +78,10 @@ std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     const CheckpointId& other = entries_[index].id;
     if (!is_descendant(id, other, forks_)) continue;
-    const bool is_near = id.task_count - other.task_count <= std::min(id.task_count / 100, max_trailing_task_count);
-    if (is_requested_by_program(other) && (is_near || missing_count != 0)) {
+    const std::uint64_t trailing_task_count = id.task_count - other.task_count;
+    const bool is_near = trailing_task_count <= std::min(id.task_count / 100, max_trailing_task_count);
+    // In a short run, the outputs that follow a request may be any share of the tasks.
+    if (is_requested_by_program(other) && (trailing_task_count <= max_trailing_task_count || missing_count != 0)) {
       indices.insert(index);
       break;
     }

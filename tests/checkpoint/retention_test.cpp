@@ -47,7 +47,8 @@ TEST_F(RetentionTest, RequestedCheckpointStaysUntilTheRunIsWellPastIt) {
   EXPECT_THAT(commit_checkpoint(4000, requested), ElementsAre());
   for (const std::uint64_t task_count : {4001, 4002}) commit_checkpoint(task_count, automatic);
   EXPECT_THAT(commit_checkpoint(4003, automatic), ElementsAre(4002, 4000));
-  EXPECT_THAT(commit_checkpoint(5000, automatic), ElementsAre(4003));
+  EXPECT_THAT(commit_checkpoint(104000, automatic), ElementsAre(4003, 4000));
+  EXPECT_THAT(commit_checkpoint(104001, automatic), ElementsAre(104000));
 }
 
 }  // namespace
