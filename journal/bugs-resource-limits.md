@@ -61,7 +61,10 @@ unterminated there.
 - Got: 216,000 bytes: 24 bytes for each step in each of three copies, written again at every checkpoint.
 - Cause, as the tester read it: nothing erases from `WriterRecords::outputs` (src/files/server/input_records.cpp:195), and :216
   encodes all of it.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- No bound exists. A loop that uses a file allows no jump, so every fast-forward makes all these calls again, and `main` may compute anything from their results. After the loss of rank 0's machine, the
+  versions and the journal are gone, and no task runs in a fast-forward. So the checkpoint must hold the size of each of N versions, which may be arbitrary: N times its entropy, as the log does for N waits.
+- Rejected by reading: runs of equal attributes would pass the case, whose sizes are nearly constant. They must drop the modification times, which a task may set, and must not cover a version
+  that is first looked up after a rename. That is a new format for 24 bytes, where a logged wait has as many.
 
 ## No run can checkpoint under ulimit -v of 8 GiB
 
@@ -174,7 +177,13 @@ before the `fork`, and reports a failure.
   800 tiles in 2,000 dumps would need about 1 GB on every node.
 - Cause, as the tester read it: src/files/server/task_outputs.cpp:101-140 adds each point's path to `usages` and `changes` on
   every node, and nothing erases them.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- Fix: a process without rank 0 adds only the first point, which creates the directories. `DeferredOutputs` has the others under the text before `{}`, and adds them when a
+  resolution or a listing reaches one, when an output replaces a directory above them, or when the process gets rank 0. Rank 1 of the case grows by 9 bytes for each path.
+- Tests: the case, and `OutputOrderTest.EveryNodeFindsTheLaterPointsOfAnIndexLaunch` and `ATaskDoesNotListThePointsOfALaterLaunch` for the late addition.
+- Cost: none. One `lstat` for each point replaces its resolution, since the program could use the target of a link without the point's path.
+- Rejected by reading: deferring on rank 0, whose publications, checkpoints and installation all iterate over the entries. Selecting the launches by the path of a request
+  misses symbolic links. Erasing entries later is impossible, since a lagging node must tell an output from an original.
+- What remains: rank 0; `{}` in a directory's name or after a recurring prefix; and programs with forcing, since a watch compares every changed path, also through links.
 
 ## Checkpoint storage grew with the square of the number of kept checkpoints
 
@@ -213,4 +222,9 @@ case now has 14 MiB. The fix costs nothing.
 - Got: 49 MiB in 25,000 steps on every node, or 400 MB at 200,000 steps; the run directory gains about 200 bytes for each.
 - Cause, as the tester read it: src/files/server/view_editor.cpp:124 forgets a removed path only if it was created with O_EXCL.
   `changes`, `usages` and the journal's `versions_` keep all others.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- Fix: such a file is forgotten like a temporary one, if it has replaced no original and no code has looked the path up before. The case grows by 250 bytes for each step instead of 2,000.
+- Exceptions: a real file that an earlier writer has left must still be removed, and the names at the position of an abandoned one still identify that.
+- Rejected: forgetting at once. A recurring name such as `restart.tmp` would then add two entries to the journal at each use. The last 1,024 to 2,048 removals stay.
+- Tests: the case, and `OutputOrderTest.ARecoveryRepeatsTheRemovalOfThousandsOfFiles`.
+- Cost: the forgotten names fill the Bloom filter of temporary names, so rank 0 then records the absence of an original at most new output paths, with an fsync.
+- What remains: the journal's file, and a name that the program tests for, whose answer a repeat needs.

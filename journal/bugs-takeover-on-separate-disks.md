@@ -256,7 +256,7 @@ Case: registers-takeover-refuses-own-log. Found by a model tester of the part `r
 
 ## After a takeover, a second recovery lacks an input that the program has removed
 
-Case: replicas-second-recovery-loses-removed-input, which is expected to stop. Found by a model tester of the part `replicas`. Class 2, and a regression against 0.4.0.
+Case: replicas-second-recovery-loses-removed-input. Found by a model tester of the part `replicas`. Class 2, and a regression against 0.4.0.
 
 **Symptom.** `main` reads and removes `restart.txt`, and a task writes that path. After a takeover, another recovery exits with status 1: "replaced and not kept".
 
@@ -264,6 +264,10 @@ Case: replicas-second-recovery-loses-removed-input, which is expected to stop. F
 replaced directly, or that the program has renamed.
 
 **Failed attempt.** Keeping the original's attributes at the launch fixed the sibling cases, but does not keep its content.
+
+**Fix.** The first launch at a path that the program has read and then changed adds the original to `replaced_inputs_` too. The launch resets the path's usage, so a later step no longer knows of the read.
+
+**Cost.** One hard link for each such input in a takeover.
 
 ## After a takeover, a file of a renamed directory has the content of a later output
 

@@ -4,6 +4,7 @@
 //   task:COMMAND     runs it in a task of the last node, and prints what it has printed
 //   launch:COMMAND   starts that task, and does not wait for it
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
+//   points:PATH      an index launch writes that number to PATH with 0 and with 1 in the place of {}
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   save-many:COUNT  saves the state under COUNT long names in the store ./many
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
@@ -95,6 +96,8 @@ class ActionProgram {
       runtime_.flush_launches();
     } else if (name == "output") {
       runtime_.launch<write_number>(state_[tiles_[1]], number, argument);
+    } else if (name == "points") {
+      runtime_.launch_index<write_number>(2, state_[tiles_], number, argument);
     } else if (name == "skipped") {
       runtime_.launch_if<write_number>(runtime_.launch<return_false>(), state_[tiles_[1]], number, argument);
     } else if (name == "save") {

@@ -50,5 +50,24 @@ TEST_F(OutputOrderTest, AnOutputKeepsTheTargetOfItsLinkInARecovery) {
   EXPECT_EQ(run_shell("cat may/a june/a"), "1\n3\n");
 }
 
+TEST_F(OutputOrderTest, EveryNodeFindsTheLaterPointsOfAnIndexLaunch) {
+  run_shell("mkdir links; ln -s ../target links/1");
+  EXPECT_EQ(get_output({"points:a/{}", "points:b/tile-{}", "points:c/{}", "points:links/{}", "append:log", "size:a/1",
+                        "task:ls b", "sh:mv c d", "size:d/1", "size:c/1", "size:target", "remove:d"}),
+            "2\ntile-0\ntile-1\n2\n-1\n2\n3\n");
+}
+
+TEST_F(OutputOrderTest, ATaskDoesNotListThePointsOfALaterLaunch) {
+  EXPECT_EQ(
+      get_output({"sh:mkdir a", "launch:sleep 0.5; ls a >names", "points:a/{}", "append:log", "task:cat names; ls a"}),
+      "0\n1\n");
+}
+
+TEST_F(OutputOrderTest, ARecoveryRepeatsTheRemovalOfThousandsOfFiles) {
+  EXPECT_EQ(get_output({"sh:for name in $(seq 2100); do : >f$name; done; rm f[1-9]*; echo again >f10", "output:f100",
+                        "checkpoint:", "sh:rm f10; : >f1000", crash, "task:ls", "size:f100", "size:f101"}),
+            "f100\nf1000\n2\n-1\n");
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -31,20 +31,39 @@ std::vector<std::string> list_patterns(const std::string& path) {
   return patterns;
 }
 
+/// Returns null unless the program of some epoch has created the path of `versions`.
+const KeptVersion* find_creation(const VersionJournal::Versions& versions) {
+  const auto original = versions.find(0);
+  return original != versions.end() && !original->second.exists() && original->second.is_changed_by_program
+             ? &original->second
+             : nullptr;
+}
+
 }  // namespace
+
+std::set<std::uint64_t> list_abandoned_positions(const FileView& view) {
+  std::set<std::uint64_t> positions;
+  for (const auto& [path, versions] : view.get_journal().get_versions()) {
+    const KeptVersion* creation = find_creation(versions);
+    if (creation != nullptr && creation->epoch < view.get_role().epoch && !view.get_overlay().contains(path) &&
+        read_attributes(path).exists())
+      positions.insert(creation->end_position);
+  }
+  return positions;
+}
 
 void remove_abandoned_names(FileView& view, RealFiles& real_files,
                             const std::vector<std::uint64_t>& repeated_epochs) try {
   if (repeated_epochs.empty()) return;
   std::map<std::pair<std::string, std::uint64_t>, Creations> groups;
   for (const auto& [path, versions] : view.get_journal().get_versions()) {
-    const auto original = versions.find(0);
-    if (original == versions.end() || original->second.exists() || !original->second.is_changed_by_program) continue;
-    const std::uint64_t epoch = original->second.epoch;
+    const KeptVersion* creation = find_creation(versions);
+    if (creation == nullptr) continue;
+    const std::uint64_t epoch = creation->epoch;
     const OverlayEntry* change = view.get_overlay().find_entry(path);
     for (const std::string& pattern : list_patterns(path)) {
       if (change == nullptr) {
-        groups[{pattern, original->second.end_position}].old_paths[epoch].push_back(path);
+        groups[{pattern, creation->end_position}].old_paths[epoch].push_back(path);
       } else if (epoch == view.get_role().epoch) {
         Creations& creations = groups[{pattern, view.get_usages().use_path(path).creation_position}];
         ++creations.new_count;

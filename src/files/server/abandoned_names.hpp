@@ -9,4 +9,7 @@ namespace reprise::files {
 /// name, at the same position and in the same directory.
 void remove_abandoned_names(FileView& view, RealFiles& real_files, const std::vector<std::uint64_t>& repeated_epochs);
 
+/// The positions at which earlier epochs have created such entries. The view must keep its own names of those.
+std::set<std::uint64_t> list_abandoned_positions(const FileView& view);
+
 }  // namespace reprise::files

@@ -112,6 +112,7 @@ void repeat_listing(FileView& view, const FileState& directory, const Caller& ca
 std::map<std::string, FileKind> list_entries(FileView& view, const FileState& directory, const Access& access) {
   const ViewRole& role = view.get_role();
   const Overlay& overlay = view.get_overlay();
+  view.get_deferred_outputs().expand_directory(directory.path);
   std::map<std::string, FileKind> entries;
   const bool is_complete = view.get_history_stores().enter_directory(directory, access);
   view.get_output_resolver().publish_store_members(directory, access);

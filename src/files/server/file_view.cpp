@@ -176,6 +176,7 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
 FileState FileView::resolve_entry(const FileState& directory, const std::string& name, const Access& access) {
   const bool is_complete = history_stores_.enter_directory(directory, access);
   FileState file{{}, directory.path + '/' + name};
+  deferred_outputs_.expand_path(file.path);
   if (const TaskState* state = task_states_.find_state(file.path, access.caller)) {
     file = state->file;
     if (!state->is_resolved && file.is_versioned()) resolve_version(file, false, access);

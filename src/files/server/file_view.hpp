@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "files/server/deferred_outputs.hpp"
 #include "files/server/history_stores.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/later_changes.hpp"
@@ -48,6 +49,7 @@ class FileView {
   Overlay& get_overlay() { return overlay_; }
   PathUsages& get_usages() { return usages_; }
   TaskStates& get_task_states() { return task_states_; }
+  DeferredOutputs& get_deferred_outputs() { return deferred_outputs_; }
   InputRecords& get_records() { return records_; }
   LaterChanges& get_later_changes() { return later_changes_; }
   TaskFileUses& get_task_file_uses() { return task_file_uses_; }
@@ -142,6 +144,7 @@ class FileView {
   LaterChanges later_changes_{*this, counters_};
   PathHistories histories_{*this};
   Overlay overlay_;
+  DeferredOutputs deferred_outputs_;
   PathUsages usages_;
   UntrackedPaths untracked_paths_;
   TaskStates task_states_{options_.private_directory};

@@ -304,6 +304,7 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
 
 void TaskOutputs::add_declared_outputs() {
   for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
+  if (role_.has_rank_zero) view_.get_deferred_outputs().expand_tree({});
 }
 
 void TaskOutputs::publish_predicated_kinds(bool is_epoch_start) {
@@ -404,15 +405,50 @@ void TaskOutputs::prepare_replaced_file(const FileState& file, const OutputDecla
     view_.get_path_notes().record_store(file.path);
 }
 
+std::string TaskOutputs::resolve_deferrable_pattern(const OutputDeclaration& output) {
+  const std::size_t offset = output.path.find("{}");
+  if (role_.has_rank_zero || output.is_store || output.point_count < 2 || offset == std::string::npos ||
+      offset < output.path.rfind('/') || has_used_point(output))
+    return "";
+  const FileState directory = view_.resolve_path(get_parent_path(output.path), true, internal_access);
+  if (directory.source == FileSource::direct || directory.source == FileSource::output ||
+      directory.path.find("{}") != std::string::npos)
+    return "";
+  const std::string pattern = directory.path + '/' + get_file_name(output.path);
+  // The program may use the target of a link without the path of its point.
+  for (std::uint64_t point = 0; point < output.point_count; ++point) {
+    if (read_attributes(format_point_path(pattern, output.point_count, point)).kind == FileKind::symlink) return "";
+  }
+  return pattern;
+}
+
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
+  OutputDeclaration deferred = output;
+  deferred.path = resolve_deferrable_pattern(output);
+  const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
+  if (deferred.path.empty()) return add_points(output, 0, is_pattern ? output.point_count : 1, should_keep_versions);
+  add_points(output, 0, 1, false);  // That adds the directories, and shows has_used_point() that the pattern is taken.
+  view_.get_deferred_outputs().defer_outputs(deferred.path.substr(0, deferred.path.find("{}")), [this, deferred] {
+    // The directory may have changed since the launch.
+    const std::string directory = get_parent_path(deferred.path);
+    const VisibleTime time = overlay_.copy_entry(directory).visible_time;
+    add_points(deferred, 1, deferred.point_count, false);
+    if (overlay_.contains(directory)) overlay_.set_visible_time(directory, time);
+  });
+} catch (const std::system_error&) {  // As in add_points().
+}
+
+void TaskOutputs::add_points(const OutputDeclaration& output, std::uint64_t first_point, std::uint64_t end_point,
+                             bool should_keep_versions) try {
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
   bool is_observed = false;
-  for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
+  for (std::uint64_t point = first_point; point < end_point; ++point) {
     std::vector<FileState> links;
     const FileState file =
         view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access, &links);
     for (const FileState& link : links) usages_.set_linked_version(link.path, output.position + 1);
     if (file.source == FileSource::direct) continue;
+    view_.get_deferred_outputs().expand_tree(file.path);
     prepare_replaced_file(file, output, should_keep_versions);
     const auto member_usages = get_descendants(usages_.get_entries(), file.path);
     const bool is_original = file.source == FileSource::original;
@@ -450,6 +486,14 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     is_observed |= is_unentered_history ? file.is_kept : is_used || is_task_input;
     if (!should_keep_versions && is_noticeable && !file.is_kept && usages_.use_path(file.path).is_read_by_program)
       replaced_inputs_.emplace_back(file, output.position);
+    // The program has read the original, and has removed or replaced it.
+    if (!should_keep_versions && file.source == FileSource::program && usages_.use_path(file.path).is_read_by_program &&
+        usages_.use_path(file.path).output.last_version == 0) {
+      if (const FileState original = view_.find_original(file.path);
+          original.kind == FileKind::regular && !original.is_kept &&
+          usages_.use_path(file.path).original_attributes == original)
+        replaced_inputs_.emplace_back(original, output.position);
+    }
 
     const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
     editor_.keep_before_output(file, end_position);

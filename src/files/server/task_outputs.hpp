@@ -37,6 +37,7 @@ class TaskOutputs {
   /// Whether a launch has appended to a history.
   [[nodiscard]] bool has_histories() const { return has_histories_; }
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
+  /// Except on rank 0, the points of an index launch may stay in DeferredOutputs.
   void add_declared_outputs();
   /// Call this when FileView::published_position has advanced. See publish_predicated_kind().
   void publish_predicated_kinds(bool is_epoch_start);
@@ -92,7 +93,11 @@ class TaskOutputs {
                  bool needs_original);
   /// `output` is about to replace `file`, and to inherit its mode.
   void prepare_replaced_file(const FileState& file, const OutputDeclaration& output, bool should_keep_versions);
+  /// The path of `output` without symbolic links, if the view may defer its points. Otherwise an empty text.
+  std::string resolve_deferrable_pattern(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
+  void add_points(const OutputDeclaration& output, std::uint64_t first_point, std::uint64_t end_point,
+                  bool should_keep_versions);
 
   FileView& view_;
   const ViewRole& role_ = view_.get_role();

@@ -13,9 +13,7 @@ const TaskState* TaskStates::find_state(const std::string& path, const Caller& c
   return state != states->second.end() ? &*state : nullptr;
 }
 
-std::uint64_t TaskStates::get_last_change_position() const {
-  return paths_.empty() ? 0 : states_.at(paths_.back()).back().end_position;
-}
+std::uint64_t TaskStates::get_last_change_position() const { return paths_.empty() ? 0 : last_change_position_; }
 
 bool TaskStates::needs_state(const std::string& path, std::uint64_t end_position) const {
   return oldest_task_position_ < end_position &&
@@ -23,6 +21,7 @@ bool TaskStates::needs_state(const std::string& path, std::uint64_t end_position
 }
 
 void TaskStates::add_state(TaskState state) {
+  last_change_position_ = std::max(get_last_change_position(), state.end_position);
   paths_.push_back(state.file.path);
   states_[paths_.back()].push_back(std::move(state));
 }

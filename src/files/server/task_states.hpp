@@ -27,7 +27,7 @@ class TaskStates {
   [[nodiscard]] const TaskState* find_state(const std::string& path, const Caller& caller) const;
   /// Of this node's unfinished tasks, at the latest request of the issuing thread.
   [[nodiscard]] std::uint64_t get_oldest_task_position() const { return oldest_task_position_; }
-  /// The `end_position` of the last state, or 0.
+  /// The highest `end_position` of a state, or 0.
   [[nodiscard]] std::uint64_t get_last_change_position() const;
   /// Whether an unfinished task before `end_position` lacks a state of `path`.
   [[nodiscard]] bool needs_state(const std::string& path, std::uint64_t end_position) const;
@@ -42,6 +42,7 @@ class TaskStates {
   const std::string private_directory_;
   std::map<std::string, std::deque<TaskState>> states_;
   std::deque<std::string> paths_;  ///< Of all states, in their order.
+  std::uint64_t last_change_position_ = 0;
   std::uint64_t oldest_task_position_ = max_position;
 };
 

@@ -11,6 +11,7 @@ namespace reprise::files {
 
 FileReply FileServer::watch_pattern(const Request& request) {
   outputs_.add_declared_outputs();
+  view_.get_deferred_outputs().expand_tree({});
   const std::string pattern = request.paths[0].substr(0, request.paths[0].find_last_not_of('/') + 1);
   const std::string directory = pattern.starts_with('/') ? "" : read_directory_path(request.pid, AT_FDCWD);
   const auto [state, is_volatile] = editor_.get_pattern_watches().get_status(

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/abandoned_names.hpp"
 #include "files/server/directory_listing.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/kept_directories.hpp"
@@ -14,6 +15,9 @@
 
 namespace reprise::files {
 namespace {
+
+/// Forgetting a name that recurs would add two entries to the journal for each use.
+constexpr std::size_t max_removed_path_count = 1024;
 
 std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
   return view.get_note_name(fmt::format("final-{}", epoch), path);
@@ -191,8 +195,36 @@ void ViewEditor::mark_removed(const FileState& file) {
   directory_attributes_.forget_directory(path);
   directory_end_positions_.erase(path);
   private_files_.remove_proxy(path);
-  if (!is_temporary) return;
-  // A program may use a new temporary name in every step.
+  // A program may use a new name in every step.
+  if (is_temporary) return forget_path(path);
+  if (file.source != FileSource::program || file.kind != FileKind::regular || !is_unobserved_removal(path)) return;
+  removed_paths_.insert(path);
+  forget_old_removals();
+}
+
+bool ViewEditor::is_unobserved_removal(const std::string& path) const {
+  const OverlayEntry* change = overlay_.find_entry(path);
+  const PathUsage& usage = usages_.get_usage(path);
+  const auto versions = journal_.get_versions().find(path);
+  const auto is_absent_original = [](const auto& entry) { return entry.first == 0 && !entry.second.exists(); };
+  return change != nullptr && change->source == FileSource::program && change->kind == FileKind::absent &&
+         !usage.original_attributes.value_or(FileAttributes{}).exists() && !usage.is_observed() &&
+         usage.output.last_version == 0 && !usage.is_above_output &&
+         (versions == journal_.get_versions().end() || std::ranges::all_of(versions->second, is_absent_original));
+}
+
+void ViewEditor::forget_old_removals() {
+  if (removed_paths_.size() < max_removed_path_count) return;
+  const std::set<std::uint64_t> abandoned_positions = list_abandoned_positions(view_);
+  for (const std::string& path : std::exchange(older_removed_paths_, std::exchange(removed_paths_, {}))) {
+    // The installation must remove a file that an earlier writer has left.
+    if (!older_removed_paths_.contains(path) && is_unobserved_removal(path) && !read_attributes(path).exists() &&
+        !abandoned_positions.contains(usages_.get_usage(path).creation_position))
+      forget_path(path);
+  }
+}
+
+void ViewEditor::forget_path(const std::string& path) {
   forgotten_paths_.set(get_path_bit(path));
   overlay_.remove_entry(path);
   usages_.forget_path(path);

@@ -56,7 +56,7 @@ class ViewEditor {
   /// For the writer, before an output replaces `file` and inherits its `mode`. Undoes the changes of an earlier writer.
   /// With `needs_content`, an original also gets its content back, since the task may be skipped.
   void restore_real_file(const FileState& file, mode_t mode, bool needs_content);
-  /// Whether the program may have created `path` exclusively and removed it, which the view has then forgotten.
+  /// Whether the program may have created and removed `path`, which the view has then forgotten.
   [[nodiscard]] bool may_be_forgotten(const std::string& path) const { return forgotten_paths_[get_path_bit(path)]; }
 
   /// A launch replaces `file` by an output, which the tasks from `end_position` on see.
@@ -109,6 +109,11 @@ class ViewEditor {
   /// Whether a change of the view is accompanied by that of the real entry.
   [[nodiscard]] bool changes_real_entries() const { return role_.is_writer() && !is_moving_directory_; }
   void mark_removed(const FileState& file);
+  /// Whether the program has removed its own file at `path`, and nothing depends on the absence of an original there.
+  [[nodiscard]] bool is_unobserved_removal(const std::string& path) const;
+  void forget_old_removals();
+  /// Drops the entries of a removed file that has replaced no original.
+  void forget_path(const std::string& path);
   /// Returns the output `source` with the location `path`, if that is one of its names and the real file has its
   /// content. The journal's file may be a copy, so a link to that would be a separate inode.
   FileState locate_real_inode(FileState source, const std::string& path);
@@ -153,6 +158,9 @@ class ViewEditor {
   /// The first installed path of each first path and version, during an installation.
   std::map<std::pair<std::string, std::uint64_t>, std::string> installed_versions_;
   std::set<std::string> task_directories_;
+  // The last two generations of candidates for forget_old_removals().
+  std::set<std::string> removed_paths_;
+  std::set<std::string> older_removed_paths_;
   std::map<std::string, std::uint64_t> directory_end_positions_;  ///< See add_directory_change().
   std::vector<std::string> moved_temporary_paths_;  ///< Their entries stay in the journal until the real rename.
   std::uint64_t end_position_ = 0;
