@@ -210,19 +210,22 @@ own; their times do.
 
 ## After a takeover, an older unnamed checkpoint lacked its outputs
 
-Cases: registers-older-checkpoint-lacks-removed-output, registers-older-checkpoint-loads-later-store. Both are expected to stop.
+Cases: registers-older-checkpoint-lacks-removed-output, registers-older-checkpoint-loads-later-store.
 Found by a model tester of the part `registers`. 0.4.0 has them too.
 
 **Symptom.** A resume from an older checkpoint of `--keep-checkpoints` did not find an output that `main` removed later, or loaded a later version of a store. The status was 0.
 
 **Cause.** Only a named checkpoint keeps the copies of its outputs. The others rely on the journal of the machine that had rank 0.
 
-**Fix.** Both wrong answers are now stops that name the file, and the bug stays open. A rank 0 to which the outputs were not delivered marks the absent ones
+**First fix.** Both wrong answers became stops that name the file. A rank 0 to which the outputs were not delivered marks the absent ones
 as missing: listings and removals work, and a look-up or a read stops. [takeovers-branch-loads-later-store](bugs-branches-share-outputs.md#after-a-takeover-a-branch-loaded-a-later-version-of-a-store) describes the mark of a replaced version.
 
 **Cost.** Such a resume also stops at the look-up of an output that the user has removed.
 
-**What remains.** An exact answer needs the copies of every kept checkpoint, or three more of each overwritten file for each. An absent output of a predicated launch counts as skipped.
+**Second fix.** With `--keep-checkpoints` above 1, each checkpoint keeps its catalog as a named one does. That costs three copies of each overwritten file for each kept checkpoint,
+which is also what that option costs for a field. Both cases pass.
+
+**What remains.** The stops apply to the one or two checkpoints that a run keeps by default for an extension, where those copies would burden every run. An absent output of a predicated launch counts as skipped.
 
 ## Kept checkpoints lose their outputs when the time of the first publication is lost
 

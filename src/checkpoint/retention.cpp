@@ -142,6 +142,8 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
 
 void Retention::add_checkpoint(const CommitRecord& record, const Manifest& manifest) {
   entries_.insert(entries_.begin(), {record.id, describe_checkpoint(record, manifest)});
+  // The user has asked to be able to return to it, which after a takeover needs the copies of its outputs.
+  if (kept_count_ > 1 && !is_final(record.id.kind)) entries_.front().content.output_segments = manifest.output_segments;
   insert_packs(packs_, manifest.packs);
   insert_packs(packs_, get_manifest_location(record).packs);
 }
