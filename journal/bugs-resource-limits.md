@@ -109,7 +109,7 @@ Case: stress-file-size-limit. From a lead of a model tester of the part `stress`
 
 ## Large futures made a checkpoint unreadable, and multiply a node's memory
 
-Cases: stress-large-futures-multiply-memory, and core-large-futures-gather-on-node-0 for the open part. From a lead of a model tester of the part `stress`.
+Cases: stress-large-futures-multiply-memory, core-large-futures-gather-on-node-0. From a lead of a model tester of the part `stress`.
 
 **Symptom.** With five live futures of 850 MiB, a checkpoint was acknowledged, and `--resume` failed with a MessagePack parse error. The peak memory was 21 GiB.
 
@@ -125,8 +125,13 @@ The same run now resumes with the right sum.
 **The copies.** Node 0 needed five times the size of the live futures, since each step from the collective to the encoded metadata made a copy. All steps now edit one buffer.
 With 200 MiB of futures, the peak rises from 253 to 416 MiB.
 
-**Open.** That one copy has the futures of all nodes, so node 0 still more than doubles if the others own most of them (core-large-futures-gather-on-node-0). Owners could save them as
-tiles. That was not built: a restore gives every node every value, so all nodes would read them from three holders, instead of through the relay tree that carries the metadata.
+**The gather.** That one copy had the futures of all nodes. A node whose values hold at least 1 MiB now writes them to its own packs, and reports the blocks, which node 0 puts before its own
+in the manifest's `metadata`. So a restore still gets them through the relay tree, and the manifest has no new member. With 256 MiB on 4 nodes, node 0 rises from 116 to 183 MiB.
+core-large-futures-resume resumes such a checkpoint on another node count.
+
+**Cost.** Earlier versions cannot read such a checkpoint. Each node still makes one copy of its own values, and a restore gives every node every value.
+
+**Rejected.** Saving them as tiles: all nodes would read them from three holders.
 
 ## A long exception message kills the agents in turn
 

@@ -50,7 +50,7 @@ struct CheckpointId {
 
 struct ResumePoint {
   CheckpointId id;
-  std::string metadata;           ///< As passed to finish_checkpoint() on node 0.
+  std::string metadata;           ///< See CheckpointService::finish_checkpoint().
   bool is_log_complete = false;   ///< No part of the log has been discarded.
   bool may_start_branch = false;  ///< It is named, or it is not the newest and furthest of the kept checkpoints.
 };
@@ -92,7 +92,8 @@ class CheckpointService : public ResumeReader {
   /// without its bytes, or returns false if save_tile() must receive them.
   virtual bool reuse_tile(TileKey key) = 0;
   /// Called once every task before the checkpoint has finished on all nodes and their digests agree, and after
-  /// OutputService::confirm_outputs for its position. `metadata` is empty except on node 0.
+  /// OutputService::confirm_outputs for its position. The checkpoint's metadata consists of the `metadata` of the other
+  /// nodes, in any order, followed by that of node 0.
   virtual void finish_checkpoint(std::string metadata) = 0;
   /// Position of the newest acknowledged checkpoint, or 0. Must be cheap. The service calls Transport::wake on the
   /// runtime's transport when this changes.

@@ -81,6 +81,7 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
     merged.is_complete &= report.is_complete;
     append_all(merged.packs, report.packs);
     append_all(merged.shards, report.shards);
+    append_all(merged.metadata, report.metadata);
     append_all(merged.output_packs, report.output_packs);
   }
   return merged;
@@ -226,8 +227,8 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   if (is_root()) {
     log_tail =
         shard_writer.append_blob(std::string_view(*std::exchange(log_tail_, {})).substr(0, covered_log_tail_bytes_));
-    manifest.metadata = shard_writer.append_blob(metadata);
   }
+  const Blob own_metadata = shard_writer.append_blob(metadata);
   const Shard shard = shard_writer.finish_shard(progress_);
   ShardContents contents = shard_writer.take_contents();
   contents.own_directory = store_.get_own_directory();
@@ -235,6 +236,7 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   Report report = gather_reports(id_.position);
   report.is_complete &= outputs_.save_outputs(store_);
   report.shards.push_back(shard);
+  append_all(report.metadata, own_metadata);
   for (const auto& [id, use] : contents.packs) report.packs.push_back(use.pack);
   set_reusable_contents(std::move(contents));
   report.is_complete &= !replicator_.is_degraded();
@@ -261,6 +263,7 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   append_all(manifest.log, log_tail);
   manifest.packs = std::move(report.packs);
   manifest.shards = std::move(report.shards);
+  manifest.metadata = std::move(report.metadata);
   return report.is_complete && commit_manifest(std::move(manifest));
 }
 

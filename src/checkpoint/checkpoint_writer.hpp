@@ -48,8 +48,9 @@ class CheckpointWriter {
     std::vector<Pack> packs;  ///< In repair_checkpoint(), only those whose holders have changed.
     std::vector<Shard> shards;
     std::vector<Pack> output_packs;  ///< Those whose holders repair_checkpoint() has changed.
+    Blob metadata;
     static auto get_fields(auto& self) {
-      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs);
+      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs, self.metadata);
     }
   };
 

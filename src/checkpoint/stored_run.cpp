@@ -64,7 +64,7 @@ auto StoredRun::read_any_copy(const Pack& pack, const Function& read_copy) const
 }
 
 std::filesystem::file_time_type StoredRun::get_time(const Manifest& manifest) const {
-  const Pack& pack = get_pack(packs_, manifest.metadata.at(0).pack);
+  const Pack& pack = get_pack(packs_, manifest.metadata.at(manifest.metadata.size() - 1).pack);
   return read_any_copy(pack,
                        [&](const Path& directory) { return last_write_time(directory / format_file_name(pack)); });
 }

@@ -140,9 +140,13 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
     metadata->input_records = files::get_input_records(metadata->stream.position);
     return std::string();
   };
-  request.on_result = [this, position, metadata](const std::string&) {
+  // Node 0 would otherwise hold the values of all nodes.
+  auto prefix = std::make_shared<std::string>();
+  request.withhold_entries = [prefix](std::string entries) { *prefix = encode_metadata_prefix(std::move(entries)); };
+  request.on_result = [this, position, metadata, prefix](const std::string&) {
     stream_.confirm_outputs(position);
-    service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(std::move(*metadata)) : std::string());
+    service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(std::move(*metadata))
+                                                               : std::move(*prefix));
   };
   engine_.start_collective(std::move(request));
 }

@@ -11,10 +11,15 @@ constexpr std::uint64_t max_critical_distance = 4;
 /// From this size on, saving a copy of a value matters more than saving an allocation.
 constexpr std::size_t min_large_value_bytes = std::size_t{1} << 20;
 
+std::size_t measure_values(const Collectives::Request& request) {
+  std::size_t size = 0;
+  for (const auto& [key, future] : request.futures) size += future->value.size();
+  return size;
+}
+
 /// Growth would hold two copies of the values. The further eighth is for the headers and the rest of the metadata.
 void reserve_entries(std::string& entries, const Collectives::Request& request) {
-  std::size_t size = entries.size();
-  for (const auto& [key, future] : request.futures) size += future->value.size();
+  const std::size_t size = entries.size() + measure_values(request);
   entries.reserve(size + size / 8);
 }
 
@@ -115,11 +120,17 @@ void Collectives::complete_input(Table::iterator collective) {
   if (--state.pending_count != 0) return;
   const Request& request = state.request;
   if (request.contribute) merge_part(state, request.contribute());
-  if (request.purpose == Purpose::checkpoint) reserve_entries(state.total, request);
+  const bool is_withheld =
+      request.withhold_entries && state.tree->parent && measure_values(request) >= min_large_value_bytes;
   std::string local_entries;
-  for (const auto& [key, future] : request.futures)
-    future->append_entries(request.is_finished_locally ? local_entries : state.total, key);
-  if (!local_entries.empty()) merge_part(state, request.finish(std::move(local_entries)));
+  std::string& entries = request.is_finished_locally || is_withheld ? local_entries : state.total;
+  if (request.purpose == Purpose::checkpoint) reserve_entries(entries, request);
+  for (const auto& [key, future] : request.futures) future->append_entries(entries, key);
+  if (is_withheld) {
+    request.withhold_entries(std::move(local_entries));
+  } else if (!local_entries.empty()) {
+    merge_part(state, request.finish(std::move(local_entries)));
+  }
   if (const auto parent = state.tree->parent) {
     return messenger_.send_shared(*parent, get_key(collective, MessageKind::gather),
                                   std::make_shared<std::string>(std::move(state.total += view_bytes(state.digest))),

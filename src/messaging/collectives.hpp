@@ -31,6 +31,8 @@ class Collectives {
     std::uint32_t ordinal = 0;      ///< Tells apart collectives of one position and purpose.
     /// The order of the values is irrelevant: each node applies `finish` to its own entries, and `merge` does the rest.
     bool is_finished_locally = false;
+    /// Except on the root, this gets the entries of `futures` if they are large, and they are not sent.
+    std::function<void(std::string entries)> withhold_entries{};
   };
 
   Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution);

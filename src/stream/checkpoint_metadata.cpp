@@ -52,6 +52,8 @@ std::string from_binary(const nlohmann::json& value) { return {value.get_binary(
 
 /// Starts metadata that has an appendix. No MessagePack value starts with it.
 constexpr char appendix_marker = '\xc1';
+/// Starts a result of encode_metadata_prefix(), and precedes its size. No document has the size that this spells.
+constexpr std::string_view prefix_marker = "\xc1\xff\xff\xff\xff\xff\xff\xff\xff";
 constexpr std::size_t max_inline_bytes = std::size_t{16} << 20;
 
 /// Places the program's large values after the document, since a MessagePack binary holds under 4 GiB.
@@ -82,6 +84,19 @@ class MetadataWriter {
 std::string_view get_range(std::string_view bytes, std::uint64_t offset, std::uint64_t size) {
   if (offset > bytes.size() || size > bytes.size() - offset) throw Error("the checkpoint's metadata is truncated");
   return bytes.substr(offset, size);
+}
+
+/// Removes the prefixes from `bytes`, and returns their values.
+std::string take_prefixes(std::string_view& bytes) {
+  constexpr std::size_t header_size = prefix_marker.size() + sizeof(std::uint64_t);
+  std::string values;
+  if (bytes.starts_with(prefix_marker)) values.reserve(bytes.size());
+  while (bytes.starts_with(prefix_marker)) {
+    const auto size = parse_payload<std::uint64_t>(get_range(bytes, prefix_marker.size(), sizeof(std::uint64_t)));
+    values += get_range(bytes, header_size, size);
+    bytes.remove_prefix(header_size + size);
+  }
+  return values;
 }
 
 /// Returns the document and the appendix.
@@ -196,8 +211,15 @@ std::string encode_metadata(CheckpointMetadata metadata) {
   return writer.finish(document);
 }
 
+std::string encode_metadata_prefix(std::string future_values) {
+  const std::string header = std::string(prefix_marker).append(view_bytes(std::uint64_t{future_values.size()}));
+  return std::move(future_values.insert(0, header));
+}
+
 CheckpointMetadata decode_metadata(const std::string& bytes) {
-  const auto [encoded_document, appendix] = split_metadata(bytes);
+  std::string_view remaining_bytes = bytes;
+  std::string prefix_values = take_prefixes(remaining_bytes);
+  const auto [encoded_document, appendix] = split_metadata(remaining_bytes);
   const nlohmann::json document = decode_message_pack(encoded_document);
   const int version = document.at("version");
   if (version < 1 || version > format_version) {
@@ -206,6 +228,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   }
   CheckpointMetadata metadata{document.at("stream"), decode_value(document.at("future_values"), appendix),
                               std::nullopt};
+  if (!prefix_values.empty()) metadata.future_values = std::move(prefix_values += metadata.future_values);
   if (const auto loop = document.find("loop"); loop != document.end()) {
     metadata.loop = {loop->at("first_call"), loop->at("stream"), decode_value(loop->at("bytes"), appendix),
                      loop->at("futures"), loop->at("replicated_positions")};

@@ -113,6 +113,8 @@ struct CheckpointMetadata {
 };
 
 std::string encode_metadata(CheckpointMetadata metadata);
+/// Any number of these may precede the result of encode_metadata(), and add to its `future_values`.
+std::string encode_metadata_prefix(std::string future_values);
 CheckpointMetadata decode_metadata(const std::string& bytes);
 
 }  // namespace reprise

@@ -48,8 +48,10 @@ class MemoryCheckpointStore::Service : public CheckpointService {
   void finish_checkpoint(std::string metadata) override {
     const std::lock_guard lock(store_.mutex_);
     EXPECT_TRUE(std::exchange(is_saving_, false));
-    EXPECT_EQ(metadata.empty(), options_.node_index != 0);
-    store_.checkpoints_.back().point.metadata += metadata;
+    // Another node has metadata only for large futures.
+    EXPECT_TRUE(options_.node_index == 0 ? !metadata.empty() : metadata.empty() || metadata.size() > 1 << 20);
+    std::string& all_metadata = store_.checkpoints_.back().point.metadata;
+    all_metadata.insert(options_.node_index == 0 ? all_metadata.size() : 0, metadata);
     if (++store_.finished_node_count_ < options_.node_count) return;
     store_.finished_node_count_ = 0;
     ++store_.acknowledged_count_;
