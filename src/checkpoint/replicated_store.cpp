@@ -161,6 +161,31 @@ std::set<std::string> ReplicatedStore::list_cut_domains() const {
   return domains;
 }
 
+// The fast members form new groups, since the next node after a range of slow ones would get the copies of all.
+bool ReplicatedStore::update_slow_disks() {
+  if (options_.is_directory_shared) return false;
+  SlowDisks::NodeIds ids = options_.slow_disks->get_nodes();
+  if (ids == slow_disk_ids_) return false;
+  slow_disk_ids_ = std::move(ids);
+  fast_placement_.reset();
+  std::vector<StoragePeer> fast_members;
+  std::size_t own_index = 0;  // Among the fast members, or else among the slow ones.
+  for (const StoragePeer& member : options_.members) {
+    const bool is_slow = std::ranges::count(slow_disk_ids_, member.id) != 0;
+    const std::size_t member_index = &member - options_.members.data();
+    if (member.id == get_self().id) own_index = is_slow ? member_index - fast_members.size() : fast_members.size();
+    if (!is_slow) fast_members.push_back(member);
+  }
+  if (fast_members.empty() || fast_members.size() == options_.members.size()) return true;
+  if (!fast_placement_.emplace(fast_members, own_index % fast_members.size()).are_members_sufficient())
+    fast_placement_.reset();
+  return true;
+}
+
+bool ReplicatedStore::is_disk_avoided(NodeId id) const {
+  return fast_placement_ && std::ranges::count(slow_disk_ids_, id) != 0;
+}
+
 Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
@@ -168,12 +193,16 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   while (true) {
     const std::vector<StoragePeer> holders = list_holders({&pack, 1});
     const std::set<std::string> cut_domains = list_cut_domains();
-    const std::vector<StoragePeer> servers = placement_.choose_servers(holders, [&](NodeId id) {
+    const auto get_availability = [&](NodeId id) {
       using enum ReplicaPlacement::Availability;
       if (failures.contains(id)) return failed;
       const StoragePeer& peer = peers_[peer_indices_.at(id)];
       return channel_.is_avoided(id) || peer.is_degraded || cut_domains.contains(peer.domain) ? slow : available;
-    });
+    };
+    update_slow_disks();
+    std::vector<StoragePeer> servers;
+    if (fast_placement_) servers = fast_placement_->choose_servers(holders, get_availability);
+    if (servers.empty()) servers = placement_.choose_servers(holders, get_availability);
     if (servers.empty()) {
       if (count_required_copies(holders) >= required_copy_count_) return {true, {}};
       // Only the link from this node may be cut, so another holder tries the servers that have failed.
@@ -223,7 +252,9 @@ std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> s
       .operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack, .is_compressed = should_compress_};
   while (request.index < pack.size && std::ranges::any_of(replies, &Reply::is_success)) {
     std::vector<StoragePeer> remaining_servers;
+    const bool have_disks_changed = update_slow_disks();
     for (std::size_t index = 0; index < servers.size(); ++index) {
+      if (have_disks_changed && is_disk_avoided(servers[index].id)) replies[index] = {false, "its disk is slow"};
       if (replies[index].is_success) remaining_servers.push_back(servers[index]);
     }
     const std::string_view chunk = content.read_range(request.index, buffer);

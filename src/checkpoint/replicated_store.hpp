@@ -93,6 +93,10 @@ class ReplicatedStore {
   Reply check_epoch_with_quorum();
   /// The other failure domains in which several machines have recently been slow or unreachable.
   [[nodiscard]] std::set<std::string> list_cut_domains() const;
+  /// Adopts the nodes of StorageClientOptions::slow_disks. Returns whether they have changed.
+  bool update_slow_disks();
+  /// Whether the disk of `id` is slow, and the other members can hold the copies.
+  [[nodiscard]] bool is_disk_avoided(NodeId id) const;
   /// Call it after a failed attempt. `start_times` holds since when each server has been unreachable in all attempts.
   void report_unreachable_members(std::map<NodeId, Duration>& start_times);
   /// Treats `id` as lost for a minute, unless the remaining agents would be no quorum.
@@ -129,6 +133,9 @@ class ReplicatedStore {
   const std::vector<StoragePeer>& peers_ = placement_.get_peers();
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   std::vector<StoragePeer> leaving_spares_;
+  SlowDisks::NodeIds slow_disk_ids_;
+  /// Among the members without a slow disk. Empty unless some have one, and the others spread the copies as widely.
+  std::optional<ReplicaPlacement> fast_placement_;
   std::set<PackId> fetched_pack_ids_;  ///< By fetch_last_copy(), until repair_copies() records this node as a holder.
   bool are_peers_current_ = false;
   bool has_diverted_outputs_ = false;

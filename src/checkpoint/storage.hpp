@@ -12,6 +12,7 @@
 #include "checkpoint/checkpoint_service.hpp"
 #include "checkpoint/commit_record.hpp"
 #include "checkpoint/quorum.hpp"
+#include "checkpoint/slow_disks.hpp"
 #include "network/credentials.hpp"
 #include "platform/platform.hpp"
 
@@ -60,6 +61,8 @@ class StorageServer {
   virtual void collect_garbage(const CommitRecord& record) = 0;
   /// Leaves out the time for the copies of output files.
   virtual Duration get_cpu_time() = 0;
+  /// See storage::DiskSpeedMeter.
+  virtual bool is_disk_slow() = 0;
 };
 
 std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
@@ -119,6 +122,7 @@ struct StorageClientOptions {
   /// The observer learns of a wait after this time. Shorter waits are normal while a failed node is being removed.
   Duration status_delay = std::chrono::seconds(1);
   std::shared_ptr<StorageObserver> observer;
+  std::shared_ptr<storage::SlowDisks> slow_disks = std::make_shared<storage::SlowDisks>();
   std::function<void()> wake_runtime;                       ///< Transport::wake of the runtime's transport.
   std::shared_ptr<storage::CheckpointParticipant> outputs;  ///< Required. Set by create_cluster_output_service().
 };

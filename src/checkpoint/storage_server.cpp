@@ -31,7 +31,8 @@ constexpr Duration delay_poll_interval = max_restore_start_delay / 5;
 class Server final : public StorageServer {
  public:
   Server(Platform& platform, std::unique_ptr<Listener> listener, StorageServerOptions options)
-      : disk_(platform.get_disk()),
+      : platform_(platform),
+        disk_(platform.get_disk()),
         clock_(platform.get_clock()),
         options_(std::move(options)),
         upload_token_(generate_token(platform)),
@@ -67,6 +68,8 @@ class Server final : public StorageServer {
     return checkpoint_cpu_time_ += std::chrono::duration_cast<Duration>((total_cpu_time_ - previous_time) *
                                                                         other_bytes / (other_bytes + output_bytes));
   }
+
+  bool is_disk_slow() override { return disk_speed_.is_slow(clock_.get_time()); }
 
   void collect_garbage(const CommitRecord& record) override {
     {
@@ -251,7 +254,11 @@ class Server final : public StorageServer {
     }
     const auto upload = uploads_.find(connection);
     if (upload == uploads_.end()) throw std::runtime_error("the upload was interrupted");
-    if (upload->second.append_chunk(request.index, data)) {
+    const auto read_time = [this] { return clock_.get_time() - platform_.measure_scheduling_delay(); };
+    const Duration start_time = read_time();
+    const bool is_complete = upload->second.append_chunk(request.index, data);
+    disk_speed_.add_write(data.size(), is_complete, read_time() - start_time, clock_.get_time());
+    if (is_complete) {
       uploads_.erase(upload);
       record_verification(request.pack);
     }
@@ -342,6 +349,7 @@ class Server final : public StorageServer {
     }
   }
 
+  Platform& platform_;
   Disk& disk_;
   Clock& clock_;
   const StorageServerOptions options_;
@@ -362,6 +370,7 @@ class Server final : public StorageServer {
   std::map<std::string, Mailbox> mailboxes_;
   std::map<std::string, Duration> verification_times_;
   Duration last_pruning_time_{0};
+  DiskSpeedMeter disk_speed_;
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;

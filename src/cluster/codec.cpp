@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, host
                                                 previous_non_voters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, incarnation, is_drain, run_time, is_released, is_replaced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Symptom, node, kind, description, duration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthReport, symptoms, fast_link_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthReport, symptoms, fast_link_nodes, slow_disk_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthRequest, link_test_nodes, is_run_stalled, is_checkpoint_late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Exclusion, kind, cause, incarnation, end_run_time, cut_peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredMembership, run_id, membership)
@@ -73,10 +73,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_c
                                    metadata_store, failure, last_lines, failure_domains, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, degradation_message, epoch, sequence, checkpoint, is_acknowledged,
-                                   history, metadata_store, spares, is_stopping, join_count, lagging_spares,
-                                   follower_sequence, is_restored, are_copies_leaving, missing_copy_message,
-                                   is_membership_committed, is_placement_outdated, output_holder, are_standbys_outdated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, slow_disk_nodes, degradation_message, epoch, sequence, checkpoint,
+                                   is_acknowledged, history, metadata_store, spares, is_stopping, join_count,
+                                   lagging_spares, follower_sequence, is_restored, are_copies_leaving,
+                                   missing_copy_message, is_membership_committed, is_placement_outdated, output_holder,
+                                   are_standbys_outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,
                                    shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, health_request, epoch, time, is_periodic, is_reply_requested,

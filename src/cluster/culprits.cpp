@@ -83,6 +83,15 @@ std::set<NodeId> list_degraded_spares(const AgentConfig& config, const HealthEvi
   return spares;
 }
 
+std::vector<NodeId> choose_slow_disks(const AgentConfig& config, const HealthEvidence& evidence) {
+  if (evidence.report.slow_disk_nodes.empty() || !config.shared_directory.empty()) return {};
+  const HostNames slow_hosts = list_host_names(config, evidence.report.slow_disk_nodes);
+  std::vector<NodeId> nodes = evidence.active_nodes;
+  std::erase_if(nodes, [&](NodeId node) { return !slow_hosts.contains(config.get_node(node).host); });
+  if (2 * list_host_names(config, nodes).size() >= list_host_names(config, evidence.active_nodes).size()) return {};
+  return nodes;
+}
+
 std::map<NodeId, Exclusion> choose_cut_group(const AgentConfig& config, const ProbeResponses& promises) {
   std::map<NodeId, std::vector<NodeId>> groups_by_end;
   for (const auto& [node, promise] : promises) {

@@ -24,6 +24,9 @@ std::vector<Symptom> choose_culprits(const AgentConfig& config, const HealthEvid
 /// The spares that would be culprits if they had a rank.
 std::set<NodeId> list_degraded_spares(const AgentConfig& config, const HealthEvidence& evidence);
 
+/// The active nodes on the machines whose disks store copies slowly, unless those are half of the active machines.
+std::vector<NodeId> choose_slow_disks(const AgentConfig& config, const HealthEvidence& evidence);
+
 /// After a broken link, all nodes have tested both of its ends. If that shows a cut between two groups of machines,
 /// this returns the smaller group, and otherwise nothing.
 std::map<NodeId, Exclusion> choose_cut_group(const AgentConfig& config, const ProbeResponses& promises);

@@ -218,7 +218,11 @@ void EpochMember::apply_state(EpochState state) {
                               state_.missing_copy_message != previous.missing_copy_message;
   if (rank_ == 0 || (!node_.config.has_launcher && (state_.is_acknowledged || is_released()) && has_new_status))
     node_.host.emit_event(create_status());
-  if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
+  if (program_) {
+    program_->send_command({.acknowledged_position = acknowledged_position_,
+                            .is_stop_requested = state_.is_stopping,
+                            .slow_disk_nodes = state_.slow_disk_nodes});
+  }
 }
 
 void EpochMember::handle_message(NodeId peer, const Message& message) {

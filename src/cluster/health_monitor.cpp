@@ -104,6 +104,7 @@ void HealthMonitor::check_link(const std::vector<NodeId>& partners, const Exclus
 }
 
 void HealthMonitor::check_disk(bool is_test_needed) {
+  if (node_.storage_server->is_disk_slow()) report_.slow_disk_nodes.push_back(node_.config.id);
   const StateFile::WriteTimes times = node_.state_file.get_write_times();
   if (is_test_needed && times.idle_time >= slow_write_duration) node_.state_file.repeat_write();
   const Duration duration = std::max(times.last, times.pending);

@@ -474,7 +474,8 @@ struct EpochState {
   bool is_membership_committed = false;  ///< A quorum has saved `history.membership` in this epoch.
   /// Machines or failure domains have been added, which the programs of this epoch do not consider for their copies.
   bool is_placement_outdated = false;
-  std::string degradation_message{};  ///< Names a degraded node, for the status.
+  std::string degradation_message{};      ///< Names a degraded node, for the status.
+  std::vector<NodeId> slow_disk_nodes{};  ///< The active nodes that should get no copies. See choose_slow_disks().
   /// The spare whose disk has the outputs that rank 0 lacks. It gets that rank at the next handover.
   std::optional<Member> output_holder{};
   bool are_standbys_outdated = false;  ///< The previous epoch has ended with Failure::Kind::standby_outdated.

@@ -86,6 +86,16 @@ void NodeExcluder::request_measurements(const HealthEvidence& evidence) {
   member_.set_health_request(std::move(request));
 }
 
+void NodeExcluder::update_slow_disks(const HealthEvidence& evidence) {
+  std::vector<NodeId> nodes = choose_slow_disks(node_.config, evidence);
+  if (nodes == state_.slow_disk_nodes) return;
+  if (state_.slow_disk_nodes.empty())
+    node_.log(fmt::format("copies now avoid the slow disks, such as that of {}", node_.describe(nodes.front())));
+  EpochState state = state_;
+  state.slow_disk_nodes = std::move(nodes);
+  member_.apply_state(std::move(state));
+}
+
 void NodeExcluder::exclude_culprits(const HealthEvidence& evidence, bool is_running, RunHistory& history) {
   const NodeReport& report = member_.get_program().get_node_report();
   if (state_.is_stopping || report.is_final) return;
@@ -140,6 +150,7 @@ std::optional<std::string> NodeExcluder::find_handover_cause() const {
 void NodeExcluder::handle_tick(const SubtreeState& total) {
   const HealthEvidence evidence = collect_evidence(total);
   request_measurements(evidence);
+  update_slow_disks(evidence);
   degraded_spares_ = list_degraded_spares(node_.config, evidence);
   stop_obstacle_.clear();
   if (evidence.report.symptoms.empty() && state_.history.degraded_nodes.empty() && state_.degradation_message.empty())

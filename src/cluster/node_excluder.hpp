@@ -29,6 +29,7 @@ class NodeExcluder {
   [[nodiscard]] Duration get_checkpoint_age() const;
   [[nodiscard]] HealthEvidence collect_evidence(const SubtreeState& total) const;
   void request_measurements(const HealthEvidence& evidence);
+  void update_slow_disks(const HealthEvidence& evidence);
   void exclude_culprits(const HealthEvidence& evidence, bool is_running, RunHistory& history);
   /// Starts the back-off of new exclusions, and ends those whose nodes have passed their tests.
   void update_exclusions(const HealthEvidence& evidence, RunHistory& history);

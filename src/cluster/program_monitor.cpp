@@ -16,6 +16,7 @@ constexpr Duration min_demotion_timeout = std::chrono::milliseconds(500);
 constexpr Duration max_demotion_timeout = std::chrono::seconds(2);
 /// After a program has exited without finishing its Runtime, the others may be retrying their connections to it.
 constexpr Duration early_exit_timeout = std::chrono::seconds(30);
+constexpr std::uint32_t max_timeout_report_tick_count = 4;
 constexpr std::size_t max_tail_bytes = 4096;
 constexpr std::ptrdiff_t max_output_tail_line_count = 10;
 
@@ -249,8 +250,12 @@ void ProgramMonitor::handle_tick() {
   if (own_exit_) return watch_script(own_exit_->exit_status);
   if (reported_error_ && ++error_tick_count_ >= node_.config.get_heartbeats_per_timeout()) set_error(1, "failed");
   // A crash also breaks connections. The delay lets the report of the crash arrive first.
+  // After a timeout, the agents have had as long to find a silent machine.
+  const std::uint32_t delay_tick_count = node_.config.get_heartbeats_per_timeout() / 2;
   if (unreachable_peer_ && !report_.is_final && !reported_error_ &&
-      ++unreachable_tick_count_ >= node_.config.get_heartbeats_per_timeout() / 2) {
+      ++unreachable_tick_count_ >= (unreachable_peer_->is_timed_out
+                                        ? std::min(delay_tick_count, max_timeout_report_tick_count)
+                                        : delay_tick_count)) {
     const NodeId suspect = active_nodes_.at(unreachable_peer_->node_index);
     const bool is_timed_out = unreachable_peer_->is_timed_out;
     failure_ =

@@ -31,11 +31,13 @@ struct Symptom {
 struct HealthReport {
   std::vector<Symptom> symptoms{};
   std::vector<NodeId> fast_link_nodes{};  ///< They have recently passed a link test.
+  std::vector<NodeId> slow_disk_nodes{};  ///< See StorageServer::is_disk_slow().
 };
 
 inline void merge_health_reports(HealthReport& total, const HealthReport& part) {
   total.symptoms.insert(total.symptoms.end(), part.symptoms.begin(), part.symptoms.end());
   total.fast_link_nodes.insert(total.fast_link_nodes.end(), part.fast_link_nodes.begin(), part.fast_link_nodes.end());
+  total.slow_disk_nodes.insert(total.slow_disk_nodes.end(), part.slow_disk_nodes.begin(), part.slow_disk_nodes.end());
 }
 
 /// The measurements that an agent asks of its children.

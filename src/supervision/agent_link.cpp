@@ -206,6 +206,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
   const auto outputs = create_cluster_output_service(platform, options, config.output_location, config.epoch_token,
                                                      config.history_id, config.command_ids);
+  const auto slow_disks = options.slow_disks;
   const auto storage = create_storage_client(platform, std::move(options));
 
   NodeContext context;
@@ -220,13 +221,14 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
     context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
   link->deliver_commands([weak_storage = std::weak_ptr(storage), &link = *link,
                           weak_supervisor = std::weak_ptr(supervisor), weak_transport = std::weak_ptr(transport),
-                          position = resume_position](const ProgramCommand& command) mutable {
+                          slow_disks, position = resume_position](const ProgramCommand& command) mutable {
     if (command.is_demoted) {
       if (const auto supervisor = weak_supervisor.lock()) supervisor->demote_process(weak_transport);
       return;
     }
     const auto client = weak_storage.lock();
     if (!client) return;
+    slow_disks->set_nodes(command.slow_disk_nodes);
     if (command.acknowledged_position > position) {
       position = command.acknowledged_position;
       link.send_message(client->take_cost());

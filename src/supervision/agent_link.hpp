@@ -83,7 +83,8 @@ struct ProgramCommand {
   bool is_stop_requested = false;
   /// Node 0 proposes one checkpoint for each command with a request.
   CheckpointService::Request checkpoint_request = CheckpointService::Request::none;
-  bool is_demoted = false;  ///< See Supervisor::is_demoted.
+  bool is_demoted = false;                ///< See Supervisor::is_demoted.
+  std::vector<NodeId> slow_disk_nodes{};  ///< See storage::SlowDisks.
   bool operator==(const ProgramCommand&) const = default;
 };
 

@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, version, options, secret, run_
                                    is_checkpoint_interval_adaptive, is_follower, history_id, command_ids, start_time,
                                    run_time_origin, command_pid, checkpoint_filter, has_earlier_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
-                                   is_demoted)
+                                   is_demoted, slow_disk_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)

@@ -167,6 +167,22 @@ TEST_P(AdjacentLossTest, CheckpointAndOutputsSurvive) {
   expect_recovery();
 }
 
+TEST_P(AdjacentLossTest, CopiesAvoidSlowDisksWhichTheirServersReport) {
+  run_.host_list = all_nodes_;
+  run_.start_epoch(all_nodes_);
+  const std::vector<NodeId> slow_nodes{(GetParam() + 4) % 12, (GetParam() + 5) % 12};
+  for (const NodeId id : slow_nodes) run_.get_disk(id).set_sync_delay(std::chrono::seconds(1));
+  ASSERT_TRUE(run_.run_to_step(1));
+  for (const NodeId id : all_nodes_)
+    EXPECT_EQ(run_.get_server(id).is_disk_slow(), std::ranges::count(slow_nodes, id) != 0) << id;
+  run_.slow_disks->set_nodes(slow_nodes);
+  const auto old_files = run_.list_files(slow_nodes[0]);
+  ASSERT_TRUE(run_.run_to_step(3));
+  for (const auto& [path, content] : run_.list_files(slow_nodes[0])) EXPECT_TRUE(old_files.contains(path)) << path;
+  EXPECT_FALSE(storage::get_manifest_location(*run_.record).has_diverted_copies);
+  expect_recovery();
+}
+
 TEST_P(AdjacentLossTest, SparesHoldCopiesOfAdjacentMembers) {
   run_.host_list = all_nodes_;
   const std::vector<NodeId> members{GetParam(), GetParam() + 1, GetParam() + 2};

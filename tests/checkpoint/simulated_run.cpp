@@ -135,6 +135,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.fallback_staging_parent = options_.fallback_staging_parent;
   if (record) options.resume_record = decode_commit_record(encode_commit_record(*record));
   options.observer = std::make_shared<Observer>(*this);
+  options.slow_disks = slow_disks;
   options.wake_runtime = [this] { simulation.get_scheduler().notify(waiters_); };
   for (const NodeId id : members) {
     nodes_[id].program = &nodes_[id].machine->start_process([this, id, options](Platform& process) {

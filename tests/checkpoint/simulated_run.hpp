@@ -76,6 +76,7 @@ class SimulatedRun {
   std::vector<std::string> errors;                                    ///< Thrown by the clients.
   /// The host list of later epochs. If empty, no nodes count as adjacent.
   std::vector<NodeId> host_list;
+  std::shared_ptr<storage::SlowDisks> slow_disks = std::make_shared<storage::SlowDisks>();  ///< Of all clients.
   /// Runs before every change of a disk, in the thread that makes it.
   std::function<void(NodeId)> disk_hook = [](NodeId) {};
   /// Ends run_to_step() and finish_run().

@@ -51,6 +51,13 @@ TEST_F(Culprits, ASlowLinkNeedsTwoMachinesWithFastOnes) {
   EXPECT_THAT(list_culprits(), ElementsAre(3));
 }
 
+TEST_F(Culprits, CopiesAvoidSlowDisksOnlyWhileThoseAreAMinority) {
+  evidence_.report.slow_disk_nodes = {4, 1, 7};
+  EXPECT_THAT(choose_slow_disks(config_, evidence_), ElementsAre(1, 4));
+  evidence_.report.slow_disk_nodes.push_back(2);
+  EXPECT_THAT(choose_slow_disks(config_, evidence_), IsEmpty());
+}
+
 TEST_F(Culprits, ASlowLinkKeepsItsRankWhileItDelaysNothingAndNoSpareIsLeft) {
   add_symptom(3, Degradation::slow_link);
   evidence_.report.fast_link_nodes = {0, 1};
