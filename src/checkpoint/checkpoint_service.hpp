@@ -46,6 +46,9 @@ struct CheckpointId {
   /// That first saved it, which tells the branches of a run apart. The writer sets it; it is 0 before version 0.5.
   std::uint64_t origin_epoch = 0;
   bool is_after_load = false;  ///< load_fields() has requested it, and not the program.
+  /// It only carries the state to the next epoch: each tile has one copy, and its record is never stored. That epoch
+  /// adds the copies and commits it, and a failure before then goes back to the last acknowledged checkpoint.
+  bool is_provisional = false;
 };
 
 struct ResumePoint {
@@ -67,7 +70,13 @@ class ResumeReader {
 
 class CheckpointService : public ResumeReader {
  public:
-  enum class Request { none, checkpoint, checkpoint_and_stop, checkpoint_and_stand_by };
+  enum class Request {
+    none,
+    checkpoint,
+    checkpoint_and_stop,
+    checkpoint_and_stand_by,
+    provisional_checkpoint_and_stand_by
+  };
 
   /// Unless is_log_full(), append_log() takes this many bytes without blocking.
   static constexpr std::size_t max_nonblocking_log_bytes = std::size_t{64} << 10;
@@ -80,7 +89,8 @@ class CheckpointService : public ResumeReader {
 
   /// Polled on node 0, about once a millisecond, while no checkpoint is in progress. After checkpoint_and_stop is
   /// acknowledged, the runtime calls Supervisor::stop_run on every node. With checkpoint_and_stand_by, it waits at the
-  /// checkpoint for that, and calls Supervisor::stand_by.
+  /// checkpoint for that, and calls Supervisor::stand_by. So it does with a CheckpointId::is_provisional one, whose
+  /// acknowledgement only means that the next epoch can load it.
   virtual Request poll_request() = 0;
   /// Whether poll_request() would return checkpoint_and_stop. Polled on node 0 while a checkpoint is in progress.
   virtual bool is_stop_requested() { return false; }

@@ -114,12 +114,15 @@ bool CheckpointWriter::repair_resumed_pack(const Pack& pack, std::vector<Pack>& 
   if ((pack.id.is_output() || !is_holder(pack, options_.members[options_.node_index].id)) &&
       !store_.are_spares_required() && std::ranges::any_of(pack.holders, is_on_member))
     std::erase_if(repaired.holders, std::not_fn(is_on_member));
-  if (!store_.repair_copies(repaired).is_success) return false;
+  // No further checkpoint begins before a provisional one is acknowledged.
+  if (options_.is_resume_record_provisional) replicator_.repair_pack(repaired);
+  if (options_.is_resume_record_provisional ? replicator_.is_degraded() : !store_.repair_copies(repaired).is_success)
+    return false;
   if (!std::ranges::is_permutation(repaired.holders, pack.holders)) changed_packs.push_back(std::move(repaired));
   return true;
 }
 
-void CheckpointWriter::repair_checkpoint(Manifest manifest) {
+bool CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   if (!outputs_.needs_collection()) manifest.abandoned_catalogs.clear();
   if (is_root()) update_spares();
@@ -148,7 +151,10 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
   append_all(report.output_packs, own_report.output_packs);
-  if (!is_root()) return send_report(report);
+  if (!is_root()) {
+    send_report(report);
+    return false;
+  }
 
   outputs_.update_packs(report.output_packs, report.is_complete);
   log_.resume_log(manifest);
@@ -162,7 +168,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   retention_.set_resumed_checkpoint(options_.resume_record.value(), manifest);
   if (report.is_complete) recently_verified_ids_ = list_pack_ids(manifest.packs);
   remove_retained_checkpoints(manifest);
-  if (report.is_complete) commit_manifest(std::move(manifest));
+  return report.is_complete && commit_manifest(std::move(manifest));
 }
 
 std::pair<std::vector<Pack>, std::vector<Pack>> CheckpointWriter::list_output_packs(const Manifest& manifest) {
@@ -229,7 +235,9 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
         shard_writer.append_blob(std::string_view(*std::exchange(log_tail_, {})).substr(0, covered_log_tail_bytes_));
   }
   const Blob own_metadata = shard_writer.append_blob(metadata);
+  replicator_.set_own_copy_sufficient(id_.is_provisional);
   const Shard shard = shard_writer.finish_shard(progress_);
+  replicator_.set_own_copy_sufficient(false);
   ShardContents contents = shard_writer.take_contents();
   contents.own_directory = store_.get_own_directory();
 

@@ -24,7 +24,8 @@ class CheckpointWriter {
   CheckpointWriter(Platform& platform, const StorageClientOptions& options);
 
   /// Replaces the lost copies of the checkpoint that the epoch resumed from, and commits it again with the new holders.
-  void repair_checkpoint(Manifest manifest);
+  /// Returns whether it has submitted a commit record.
+  bool repair_checkpoint(Manifest manifest);
 
   /// `bytes` must not extend past the end of a block.
   void append_log(std::string_view bytes) { log_.append_bytes(bytes, id_.position + 1); }

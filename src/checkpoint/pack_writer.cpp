@@ -16,6 +16,7 @@ PendingPack PackReplicator::create_pack() {
 }
 
 void PackReplicator::replicate_pack(Pack& pack, PackContent& content, std::size_t minimum_copy_count) {
+  if (is_own_copy_sufficient_ && store_.add_own_copy(pack, content)) return;
   retry_while_waiting([&] { return store_.add_copies(pack, content); },
                       [&] { return pack.holders.size() >= minimum_copy_count; });
 }

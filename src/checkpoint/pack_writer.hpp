@@ -30,6 +30,8 @@ class PackReplicator {
   PendingPack create_pack();
   /// Blocks until `pack` has the required copies or, after stop_waiting(), at least `minimum_copy_count`.
   void replicate_pack(Pack& pack, PackContent& content, std::size_t minimum_copy_count);
+  /// While this is set, replicate_pack() makes only this node's copy, unless that fails.
+  void set_own_copy_sufficient(bool is_sufficient) { is_own_copy_sufficient_ = is_sufficient; }
   /// Blocks until the lost copies of `pack` are replaced, or until stop_waiting().
   void repair_pack(Pack& pack);
   /// As repair_pack() for each of `packs`, with fewer requests. See ReplicatedStore::are_copies_intact().
@@ -51,6 +53,7 @@ class PackReplicator {
   std::atomic<std::uint64_t> pack_count_ = 0;
   std::atomic<bool> should_wait_ = true;
   bool is_degraded_ = false;
+  bool is_own_copy_sufficient_ = false;
 };
 
 /// Concatenates blocks into packs, and replicates them. Any one thread may append, since that uses only the local

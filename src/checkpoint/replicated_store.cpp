@@ -229,6 +229,12 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   return {false, message};
 }
 
+bool ReplicatedStore::add_own_copy(Pack& pack, PackContent& content) {
+  if (!upload_pack({&get_self(), 1}, pack, content).front().is_success) return false;
+  pack.holders.push_back(get_self().id);
+  return true;
+}
+
 std::vector<Reply> ReplicatedStore::upload_pack(std::span<const StoragePeer> servers, const Pack& pack,
                                                 PackContent& content) {
   if (options_.is_directory_shared || servers.front().id != get_self().id || !content.finish_file(pack))

@@ -25,6 +25,8 @@ class ReplicatedStore {
 
   /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
   Reply add_copies(Pack& pack, PackContent& content);
+  /// Stores `content` on this node, and adds that to `pack.holders`. Returns whether it has succeeded.
+  bool add_own_copy(Pack& pack, PackContent& content);
   /// For this long, the holders serve restores before the reads of verify_copies() and repair_copies().
   void start_yielding_to_restores(Duration duration) { yield_end_time_ = clock_.get_time() + duration; }
   /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.

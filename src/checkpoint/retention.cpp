@@ -72,6 +72,8 @@ void Retention::set_resumed_checkpoint(const CommitRecord& record, const Manifes
 // and outputs little. So may any number of loads, whose checkpoints therefore replace no fallback.
 std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   std::set<std::size_t> indices;
+  // The next epoch must keep the outputs of the last acknowledged checkpoint too.
+  if (id.is_provisional) indices.insert(0);
   if (!has_final_checkpoint_ || is_requested_by_program(id)) return indices;
   std::size_t missing_count = is_final(id.kind) ? 2 : 1;
   bool has_load = false;

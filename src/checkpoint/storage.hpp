@@ -82,7 +82,8 @@ class StorageObserver {
   virtual ~StorageObserver() = default;
   /// Node 0 only: all copies that `record` references are durable. Commit it in a transaction that is fenced by
   /// `record.epoch`, have every node of the epoch fsync it, and then call StorageClient::acknowledge_checkpoint and
-  /// StorageServer::collect_garbage on every node. Retry until that succeeds or the epoch ends.
+  /// StorageServer::collect_garbage on every node. Retry until that succeeds or the epoch ends. A
+  /// CheckpointId::is_provisional record must only be passed to the next epoch.
   virtual void commit_checkpoint(const CommitRecord& record) = 0;
   /// A message for the user about what storage is waiting for: a missing copy or a full disk. Empty when it is over.
   virtual void report_storage_status(const std::string& message) = 0;
@@ -111,8 +112,9 @@ struct StorageClientOptions {
   Path staging_directory;
   Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
-  bool has_resume_name = false;   ///< The command is a `--resume-from`, or continues one.
-  std::uint64_t first_epoch = 1;  ///< The one that the command has started.
+  bool is_resume_record_provisional = false;  ///< See CheckpointId::is_provisional.
+  bool has_resume_name = false;               ///< The command is a `--resume-from`, or continues one.
+  std::uint64_t first_epoch = 1;              ///< The one that the command has started.
   std::uint32_t kept_checkpoint_count = 1;
   bool has_final_checkpoint = false;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.

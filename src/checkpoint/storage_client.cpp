@@ -37,7 +37,8 @@ class Client final : public StorageClient {
   Client(Platform& platform, StorageClientOptions options)
       : platform_(platform),
         options_(validate_options(std::move(options))),
-        acknowledged_position_(options_.resume_record ? options_.resume_record->id.position : 0),
+        acknowledged_position_(
+            options_.resume_record && !options_.is_resume_record_provisional ? options_.resume_record->id.position : 0),
         interval_start_(platform.get_clock().get_time()),
         monitor_(platform.create_monitor()),
         writer_(platform, options_),
@@ -174,11 +175,11 @@ class Client final : public StorageClient {
     reader_.reset();
     interval_start_ = platform_.get_clock().get_time();
     // Without this commit, the newest checkpoint would remain that of another branch after the end of the run.
-    const bool is_awaited = options_.resume_record->selected_index != 0;
+    const bool is_awaited = options_.resume_record->selected_index != 0 || options_.is_resume_record_provisional;
     if (is_awaited) ++unfinished_checkpoint_count_;
     is_repairing_ = true;
     submit_job([this, is_awaited, manifest = std::move(manifest)]() mutable {
-      writer_.repair_checkpoint(std::move(manifest));
+      if (writer_.repair_checkpoint(std::move(manifest))) committed_position_ = options_.resume_record->id.position;
       is_repairing_ = false;
       if (is_awaited) --unfinished_checkpoint_count_;
       wake_runtime();

@@ -47,6 +47,7 @@ CommitRecord get_chosen_record(const EpochState& state) {
 }
 
 OutputPosition get_chosen_output(const EpochState& state) {
+  if (state.is_provisional()) return state.provisional_checkpoint->output;
   const Checkpoint& checkpoint = state.checkpoint.value();
   return find_output(list_outputs(checkpoint), get_chosen_record(state).id, checkpoint.output);
 }

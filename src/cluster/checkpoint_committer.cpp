@@ -34,6 +34,10 @@ void CheckpointCommitter::begin_commit(const OutputPosition& output) {
   const storage::ManifestLocation location = storage::get_manifest_location(next_checkpoint_->get_record());
   next_checkpoint_->has_unreplicated_outputs = location.has_unreplicated_outputs;
   next_checkpoint_->has_missing_outputs = location.has_missing_outputs;
+  if (!is_request_provisional_) return;
+  EpochState state = state_;
+  state.provisional_checkpoint = std::exchange(next_checkpoint_, std::nullopt);
+  member_.apply_state(std::move(state));
 }
 
 void CheckpointCommitter::distribute_checkpoint() {
@@ -42,6 +46,7 @@ void CheckpointCommitter::distribute_checkpoint() {
     state.history.kept_checkpoint_count = *node_.config.kept_checkpoint_count;
   ++state.sequence;
   state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
+  state.provisional_checkpoint.reset();
   state.is_acknowledged = false;
   if (!state.checkpoint->has_missing_outputs) {
     node_.state.output_epoch = node_.coordinator_epoch = state.history.output_epoch = state.epoch;

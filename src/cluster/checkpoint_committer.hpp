@@ -11,10 +11,14 @@ class CheckpointCommitter {
   CheckpointCommitter(Node& node, EpochMember& member) : node_(node), member_(member), start_time_(node.get_time()) {}
   ~CheckpointCommitter() { node_.metadata_store_driver.clear_goal(); }
 
-  void request_commit(std::string record) { requested_record_ = std::move(record); }
+  void request_commit(const CommitRequest& request) {
+    requested_record_ = request.record;
+    is_request_provisional_ = request.is_provisional;
+  }
   /// The stream position of the record that waits for begin_commit().
   [[nodiscard]] std::optional<std::uint64_t> get_requested_position() const;
-  /// Call once standard output is printed up to `output`, the mark of the requested record.
+  /// Call once standard output is printed up to `output`, the mark of the requested record. A provisional one only
+  /// becomes the EpochState::provisional_checkpoint.
   void begin_commit(const OutputPosition& output);
   /// The program has finished, so the run's own etcd is about to be deleted. Commits no longer wait for it.
   void bypass_own_store() { is_metadata_store_bypassed_ = !node_.config.is_metadata_store_external; }
@@ -58,6 +62,7 @@ class CheckpointCommitter {
   bool is_waiting_for_space_ = false;  ///< For the metadata store.
   bool is_shared_directory_verified_ = false;
   std::string requested_record_;
+  bool is_request_provisional_ = false;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
   std::optional<Membership> next_membership_;  ///< The same.
   std::string metadata_store_error_;

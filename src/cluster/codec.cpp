@@ -67,15 +67,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, unreachable_nodes, exits, inca
                                    coordinator_epoch, failure_domain, stored_membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseDelay, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
-                                   removed_nodes, shared_options, shared_argument_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, provisional_checkpoint, epoch, attempt, failure, active_nodes,
+                                   spares, available_spares, removed_nodes, shared_options, shared_argument_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
                                    metadata_store, failure, last_lines, failure_domains, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, slow_disk_nodes, degradation_message, epoch, sequence, checkpoint,
-                                   is_acknowledged, history, metadata_store, spares, is_stopping, join_count,
-                                   lagging_spares, follower_sequence, is_restored, are_copies_leaving,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, provisional_checkpoint, slow_disk_nodes, degradation_message, epoch,
+                                   sequence, checkpoint, is_acknowledged, history, metadata_store, spares, is_stopping,
+                                   join_count, lagging_spares, follower_sequence, is_restored, are_copies_leaving,
                                    missing_copy_message, is_membership_committed, is_placement_outdated, output_holder,
                                    are_standbys_outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines,

@@ -30,6 +30,8 @@ constexpr Duration agent_restart_time = std::chrono::seconds(5);
 /// The repair of the copies with which an epoch begins ends in a commit, unless it fails. A drain waits so long for it.
 constexpr Duration repair_wait_time = std::chrono::seconds(5);
 constexpr Duration checkpoint_interval_during_growth = std::chrono::seconds(15);
+/// If the copies take less time, a handover waits for them.
+constexpr Duration min_provisional_save_duration = std::chrono::milliseconds(500);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -80,7 +82,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (std::holds_alternative<ProgramExit>(event) && !program_.get_failure() && !state_.is_stopping) output_.finish();
   const auto* message = std::get_if<ProgramMessage>(&event);
   if (message == nullptr) return;
-  if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(request->record);
+  if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(*request);
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
   if (const auto* report = std::get_if<NodeReport>(message); schedule_ && report != nullptr)
     schedule_->add_progress(node_.get_time(), report->task_position);
@@ -89,6 +91,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
     schedule_->handle_snapshot_start(node_.get_time());
   if (std::holds_alternative<SnapshotEnd>(*message)) snapshot_end_time_ = node_.get_time();
   if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
+  if (const auto* start = std::get_if<CheckpointStart>(message)) snapshot_position_ = start->position;
   if (schedule_ && std::holds_alternative<CommitRequest>(*message)) schedule_->handle_commit_request(node_.get_time());
   node_.state.task_position = program_.get_node_report().task_position;
   if (program_.get_node_report().is_finishing) committer_.bypass_own_store();
@@ -230,9 +233,10 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (has_progressed) node_.silent_peers = {};
   excluder_.handle_acknowledgement();
-  if (const auto start_time = std::exchange(snapshot_end_time_, std::nullopt)) {
+  // The first snapshot of an epoch may end before the commit of its repair is acknowledged.
+  if (snapshot_end_time_ && state.checkpoint && state.checkpoint->get_record().id.position == snapshot_position_) {
     // One slow checkpoint may have waited for etcd or a stalled disk.
-    const Duration duration = node_.get_time() - *start_time;
+    const Duration duration = node_.get_time() - *std::exchange(snapshot_end_time_, std::nullopt);
     save_duration_ = std::min(duration, std::exchange(last_save_duration_, duration).value_or(duration));
   }
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
@@ -295,7 +299,21 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
 void Coordinator::request_handover(bool has_progressed) {
   if (handover_cause_ || state_.is_stopping || program_.get_node_report().is_finishing) return;
   handover_cause_ = find_handover_cause(has_progressed);
-  if (handover_cause_) program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
+  if (!handover_cause_) return;
+  using enum CheckpointService::Request;
+  program_.request_checkpoint(is_provisional_handover_possible() ? provisional_checkpoint_and_stand_by
+                                                                 : checkpoint_and_stand_by);
+}
+
+bool Coordinator::is_provisional_handover_possible() const {
+  const std::vector<Member>& active_nodes = member_.get_active_nodes();
+  const auto is_replaced = [this](const Member& member) {
+    return state_.history.is_leaving(member) || state_.history.degraded_nodes.contains(member.node);
+  };
+  return last_save_duration_ >= min_provisional_save_duration && node_.config.shared_directory.empty() &&
+         node_.config.standby_mode != StandbyMode::off && !state_.output_holder && !is_sharing_outdated_ &&
+         active_nodes.size() < state_.history.get_target_active_count(node_.config) &&
+         !list_available_spares(state_).empty() && std::ranges::none_of(active_nodes, is_replaced);
 }
 
 // A machine that loses many incoming packets finds each peer silent in turn, while they still hear it.
@@ -329,7 +347,10 @@ void Coordinator::hand_over(const SubtreeProgress& progress) {
   if (classify_termination(progress) == Termination::drain)
     changer_.add_terminating_nodes(list_terminating_nodes(progress));
   const std::string cause = handover_cause_.value();
-  node_.log(fmt::format("at the checkpoint at task {}, {}", state_.history.acknowledged_task_count, cause));
+  const std::optional<Checkpoint>& provisional = state_.provisional_checkpoint;
+  node_.log(fmt::format("at the {}checkpoint at task {}, {}", provisional ? "provisional " : "",
+                        provisional ? provisional->get_record().id.task_count : state_.history.acknowledged_task_count,
+                        cause));
   member_.fail(Failure::Kind::handover, node_.config.id, cause);
 }
 
@@ -351,7 +372,8 @@ void Coordinator::check_end(const SubtreeState& total) {
     outcome = Outcome{state_.epoch, 1, false, "the program created a Runtime on some nodes but not on others", {}, {}};
   }
   // Without a Runtime and during a fast-forward, a checkpoint would save nothing.
-  if (!outcome && state_.is_stopping && !progress.is_all_exited && (!progress.has_runtime || is_recovering_)) {
+  if (!outcome && state_.is_stopping && !progress.is_all_exited && !state_.is_provisional() &&
+      (!progress.has_runtime || is_recovering_)) {
     outcome = create_stop_outcome(state_);
   }
   if (!outcome && state_.is_stopping && !progress.is_all_exited && !excluder_.get_stop_obstacle().empty()) {
@@ -485,6 +507,10 @@ void Coordinator::process_events() {
     node_.host.emit_event(member_.create_status());
   if (storage_status_ != progress.storage_status) {
     storage_status_ = progress.storage_status;
+    if (state_.is_provisional() && storage::is_missing_copy_message(storage_status_)) {
+      return member_.fail(Failure::Kind::evacuation, node_.config.id,
+                          "the provisional checkpoint of the handover is incomplete: " + storage_status_);
+    }
     if (!storage_status_.empty()) node_.log(storage_status_);
     EpochState state = state_;
     state.missing_copy_message = storage::is_missing_copy_message(storage_status_) ? storage_status_ : "";

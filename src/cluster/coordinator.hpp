@@ -44,6 +44,8 @@ class Coordinator final : public RootObserver {
   /// Returns why the active nodes should change at the next checkpoint.
   [[nodiscard]] std::optional<std::string> find_handover_cause(bool has_progressed) const;
   void request_handover(bool has_progressed);
+  /// Whether the handover that is due only adds active nodes, and should not wait for the copies of its checkpoint.
+  [[nodiscard]] bool is_provisional_handover_possible() const;
   /// Whether the user has asked for more active nodes, and a spare is to become one.
   [[nodiscard]] bool is_growth_requested() const;
   void advance_membership();
@@ -81,6 +83,7 @@ class Coordinator final : public RootObserver {
   std::optional<CheckpointSchedule> schedule_;
   FollowerSchedule follower_schedule_;
   std::optional<Duration> snapshot_end_time_;  ///< Of the checkpoint in progress.
+  std::uint64_t snapshot_position_ = 0;        ///< Of the last CheckpointStart.
   std::optional<Duration> last_save_duration_;
   Duration save_duration_{0};  ///< See is_handover_due().
   std::optional<std::string> handover_cause_;

@@ -81,6 +81,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   node.adopt_run(start_.state, rank == 0);
   node.exits = {};
   node.root_time = {};
+  node.standbys.settle_provisional_program(rank && start_.state.is_provisional());
   node.peers.send(get_child_ids(), start_);
 
   node.advance_run_time(Duration::zero());
@@ -219,9 +220,12 @@ void EpochMember::apply_state(EpochState state) {
   if (rank_ == 0 || (!node_.config.has_launcher && (state_.is_acknowledged || is_released()) && has_new_status))
     node_.host.emit_event(create_status());
   if (program_) {
-    program_->send_command({.acknowledged_position = acknowledged_position_,
-                            .is_stop_requested = state_.is_stopping,
-                            .slow_disk_nodes = state_.slow_disk_nodes});
+    const bool is_standing_by = state_.provisional_checkpoint && !state_.is_provisional();
+    program_->send_command(
+        {.acknowledged_position = acknowledged_position_,
+         .is_stop_requested = state_.is_stopping,
+         .provisional_position = is_standing_by ? state_.provisional_checkpoint->get_record().id.position : 0,
+         .slow_disk_nodes = state_.slow_disk_nodes});
   }
 }
 

@@ -427,6 +427,7 @@ struct SuccessionRequest {
   std::vector<NodeId> removed_nodes{};                    ///< They did not answer an earlier attempt.
   std::map<std::string, std::uint64_t> shared_options{};  ///< Those of node 0, for the first epoch.
   std::uint64_t shared_argument_hash = 0;                 ///< The same.
+  std::optional<Checkpoint> provisional_checkpoint{};     ///< See EpochState.
 
   [[nodiscard]] bool is_first() const { return epoch == 1; }
 };
@@ -478,8 +479,15 @@ struct EpochState {
   std::vector<NodeId> slow_disk_nodes{};  ///< The active nodes that should get no copies. See choose_slow_disks().
   /// The spare whose disk has the outputs that rank 0 lacks. It gets that rank at the next handover.
   std::optional<Member> output_holder{};
+  /// See CheckpointId::is_provisional. The programs stand by at it if this epoch has saved it, and otherwise have
+  /// resumed from it. No agent stores it, so any other epoch starts from `checkpoint`.
+  std::optional<Checkpoint> provisional_checkpoint{};
   bool are_standbys_outdated = false;  ///< The previous epoch has ended with Failure::Kind::standby_outdated.
 
+  /// Whether the programs have resumed from `provisional_checkpoint`, and have not yet had it committed.
+  [[nodiscard]] bool is_provisional() const {
+    return provisional_checkpoint && provisional_checkpoint->lineage.epoch != epoch;
+  }
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};
   }

@@ -37,7 +37,7 @@ void NodeExcluder::handle_acknowledgement() {
 }
 
 Duration NodeExcluder::get_checkpoint_age() const {
-  if (!checkpoint_start_time_ && state_.is_acknowledged) return {};
+  if (!checkpoint_start_time_ && state_.is_acknowledged && !state_.is_provisional()) return {};
   return node_.get_time() - checkpoint_start_time_.value_or(acknowledgement_time_);
 }
 

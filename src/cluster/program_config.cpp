@@ -38,6 +38,12 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   for (const RunCommand& command : state.history.commands) config.command_ids.push_back(command.id);
   config.epoch_token = active_nodes.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
+  if (rank && state.is_provisional()) {
+    const Checkpoint& checkpoint = *state.provisional_checkpoint;
+    config.resume_record = checkpoint.record;
+    config.is_resume_record_provisional = true;
+    if (rank == 0 && !checkpoint.has_missing_outputs) config.held_output_position = checkpoint.get_record().id.position;
+  }
   if (state.checkpoint && rank == 0) {
     const OutputPosition output = get_chosen_output(state);
     config.checkpoint_filter = {output.is_inexact, output.message_count, output.is_followed};

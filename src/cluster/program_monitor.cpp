@@ -49,6 +49,8 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
   // An unfit node has its rank for lack of others, so its error is the run's.
   if (start.state.history.unfit_nodes.contains(node.config.id)) node.fitness.is_on_trial = false;
   const ProgramConfig config = create_program_config(node, start.active_nodes, start.state, rank);
+  if (start.state.is_provisional())
+    provisional_position_ = start.state.provisional_checkpoint->get_record().id.position;
   // This node's standbys may have the same fault, and another node's new process would take it for a divergence.
   if (follows_standby_failure(start.state)) node.standbys.clear();
   program_ = node.standbys.promote(config);
@@ -67,9 +69,12 @@ void ProgramMonitor::complete_promotion() {
 
 void ProgramMonitor::release_program(bool may_demote) {
   if (exit_) return;
-  if (standby_position_) return node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
-  if (!may_demote || own_exit_ || !node_.standbys.has_follower() || !is_running_ || report_.is_finishing ||
-      reported_error_ || program_->is_suspended())
+  const bool is_provisional =
+      std::max(provisional_position_, command_.provisional_position) > command_.acknowledged_position;
+  if (standby_position_)
+    return node_.standbys.add_stopped_program(std::move(program_), *standby_position_, is_provisional);
+  if (!may_demote || is_provisional || own_exit_ || !node_.standbys.has_follower() || !is_running_ ||
+      report_.is_finishing || reported_error_ || program_->is_suspended())
     return;
   ProgramCommand command = command_;
   command.is_demoted = true;

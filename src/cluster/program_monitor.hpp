@@ -65,6 +65,7 @@ class ProgramMonitor {
   bool is_promoted_ = false;
   std::optional<ProgramConfig> unsent_config_;
   std::optional<std::uint64_t> standby_position_;
+  std::uint64_t provisional_position_ = 0;  ///< Of the provisional checkpoint that the program has resumed from, or 0.
   int pid_ = 0;
   ProgramCommand command_;
   NodeReport report_;

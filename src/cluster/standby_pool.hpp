@@ -14,9 +14,16 @@ class StandbyPool {
  public:
   StandbyPool(Host& host, Clock& clock) : host_(host), clock_(clock) {}
 
-  /// `program` has lost its rank, and can reach checkpoints from stream `position` on.
-  void add_stopped_program(std::unique_ptr<Program> program, std::uint64_t position) {
+  /// `program` has lost its rank, and can reach checkpoints from stream `position` on. With `is_provisional`, it stands
+  /// by at a CheckpointId::is_provisional checkpoint.
+  void add_stopped_program(std::unique_ptr<Program> program, std::uint64_t position, bool is_provisional = false) {
     reserve_ = Follower(host_, clock_, std::move(program), position);
+    is_reserve_provisional_ = is_provisional;
+  }
+  /// Call first in each epoch. Unless `is_continued`, kills a program at a provisional checkpoint, whose last calls the
+  /// run repeats with perhaps other results.
+  void settle_provisional_program(bool is_continued) {
+    if (std::exchange(is_reserve_provisional_, false) && !is_continued) reserve_ = Follower(host_, clock_);
   }
   /// Adds `program`, which has been told to stand by, once it does. Kills it after `timeout`.
   void add_demoted_program(std::unique_ptr<Program> program, Duration timeout);
@@ -47,6 +54,7 @@ class StandbyPool {
   Follower reserve_{host_, clock_};
   std::unique_ptr<Program> demoted_program_;
   Duration demotion_deadline_{0};
+  bool is_reserve_provisional_ = false;
   bool is_reserve_following_ = false;  ///< It is then not ahead of the follower.
 };
 

@@ -89,13 +89,17 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
     // A leaving or degraded node keeps its vote and provides its copies.
     if (!is_lost && is_leaving) request.spares.push_back(member);
   }
-  return replace_active_nodes(config, state.history, std::move(request), replaced_nodes);
+  auto result = replace_active_nodes(config, state.history, std::move(request), replaced_nodes);
+  if (result && failure.kind == Kind::handover && !state.is_provisional() && result->active_nodes[0] == active_nodes[0])
+    result->provisional_checkpoint = state.provisional_checkpoint;
+  return result;
 }
 
 std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, const RunHistory& history,
                                                    SuccessionRequest request, const std::vector<NodeId>& suspects) {
   if (suspects.empty() || ++request.attempt == max_attempt_count) return std::nullopt;
   std::ranges::copy(suspects, std::back_inserter(request.removed_nodes));
+  request.provisional_checkpoint.reset();  // They may have the only copies of its tiles.
   return replace_active_nodes(config, history, std::move(request), suspects);
 }
 
@@ -249,6 +253,8 @@ EpochPlan Succession::create_plan() const {
   if (start == nullptr) return plan;
   start->active_nodes = request_.active_nodes;
   start->state.spares = request_.spares;
+  if (request_.provisional_checkpoint && quorum.summary.failure.value().kind == Failure::Kind::handover)
+    start->state.provisional_checkpoint = request_.provisional_checkpoint;
   if (request_.is_first()) {
     const std::size_t active_count = start->active_nodes.size();
     for (const Member& voter : total_.voters)

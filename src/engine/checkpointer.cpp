@@ -13,7 +13,9 @@ Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resume
       identity_exchange_(identity_exchange),
       service_(stream.context.checkpoints.get()),
       barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}),
-      stop_barrier_(engine, {Control::stop_proposal, Control::stop_candidate, Control::stop_decision}) {}
+      stop_barrier_(engine, {Control::stop_proposal, Control::stop_candidate, Control::stop_decision}) {
+  if (stream.context.is_resume_point_provisional) unacknowledged_position_ = stream.position;
+}
 
 void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
@@ -52,7 +54,10 @@ bool Checkpointer::start_proposed_checkpoint(StreamBarrier& barrier) {
   using Request = CheckpointService::Request;
   const auto request = parse_payload<Request>(barrier.take_proposal());
   should_stop_ = request == Request::checkpoint_and_stop;
-  start_checkpoint(resumer_.create_metadata(), CheckpointKind::automatic);
+  const bool is_provisional = request == Request::provisional_checkpoint_and_stand_by;
+  CheckpointMetadata metadata = resumer_.create_metadata();
+  if (is_provisional) metadata.tile_map = stream_.tile_map;  // See Resumer::choose_first_tile_map().
+  start_checkpoint(std::move(metadata), {.is_provisional = is_provisional});
   if (request == Request::checkpoint) return false;
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   stream_.report_progress();
@@ -63,7 +68,8 @@ void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_
   if (service_ == nullptr) return acknowledgement.set_ready();
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   acknowledgement_.emplace(acknowledgement);
-  start_checkpoint(resumer_.create_metadata(), CheckpointKind::requested, name, is_after_load);
+  start_checkpoint(resumer_.create_metadata(),
+                   {.kind = CheckpointKind::requested, .name = std::string(name), .is_after_load = is_after_load});
 }
 
 void Checkpointer::wait_until_idle() {
@@ -95,7 +101,8 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
   wait_until_idle();
   if (should_save) {
     const bool is_position_used = unacknowledged_position_.value_or(service_->get_acknowledged_position()) >= position;
-    start_checkpoint(std::move(metadata), is_position_used ? CheckpointKind::after_finish : CheckpointKind::final);
+    start_checkpoint(std::move(metadata),
+                     {.kind = is_position_used ? CheckpointKind::after_finish : CheckpointKind::final});
     wait_until_idle();
     // Node 0 would take the exit of another node for a failure while it waits for the acknowledgement.
     engine_.start_collective({.purpose = Collectives::Purpose::output});
@@ -105,14 +112,15 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
     std::fputs("reprise: the run has no final checkpoint, because too few disks could store it\n", stderr);
 }
 
-void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name,
-                                    bool is_after_load) {
+void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointId id) {
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
-  const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
+  const std::uint64_t position = initial_metadata.stream.position + (id.kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   files::record_checkpoint_start(position);
-  service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name), 0, is_after_load});
+  id.position = position;
+  id.task_count = stream_.report.task_position;
+  service_->begin_checkpoint(std::move(id));
   engine_.release_snapshots();
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};

@@ -38,8 +38,8 @@ class Checkpointer {
  private:
   void propose_checkpoint();
   bool start_proposed_checkpoint(StreamBarrier& barrier);
-  void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {},
-                        bool is_after_load = false);
+  /// Sets the position and the task count of `id`.
+  void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointId id);
   /// Blocks until no collective is open and no checkpoint is pending.
   void wait_until_idle();
 

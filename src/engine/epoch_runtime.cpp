@@ -20,7 +20,8 @@ EpochRuntime::EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resume
   if (stream_.layout.node_count > 1 && !stream_.context.options.is_placement_static) {
     load_monitor_ = std::make_unique<LoadMonitor>(stream_, engine_);
     if (stream_.layout.node_index == 0) {
-      placement_controller_ = std::make_unique<PlacementController>(stream_, *load_monitor_, migrator_);
+      placement_controller_ =
+          std::make_unique<PlacementController>(stream_, *load_monitor_, migrator_, resumer.choose_tile_map());
     }
   }
   engine_.get_messenger().set_control_handler(

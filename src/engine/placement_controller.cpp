@@ -13,6 +13,11 @@ constexpr Duration max_window_duration = 3s;
 constexpr int planning_factor = 20;
 /// The network stack and the write-back cost as much as the threads that deliver output files.
 constexpr double delivery_cost_factor = 2;
+/// The copies of a provisional checkpoint send each tile twice, so a step towards the start map stalls for about half
+/// of this.
+constexpr Duration copy_time_per_step = 1s;
+/// Each migration also costs a new analysis of the stream.
+constexpr std::size_t max_step_count = 16;
 
 NodeSelector::Fields describe_fields(const Registry& registry) {
   NodeSelector::Fields fields;
@@ -26,13 +31,31 @@ NodeSelector::Fields describe_fields(const Registry& registry) {
 
 }  // namespace
 
-PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator)
-    : stream_(stream), monitor_(monitor), migrator_(migrator) {
+PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator, TileMap start_map)
+    : stream_(stream), monitor_(monitor), migrator_(migrator), start_map_(std::move(start_map)) {
+  if (stream.tile_map == start_map_) start_version_ = stream.tile_map.get_version();
   migrator.set_completion_handler(std::bind_front(&PlacementController::record_migration, this));
   begin_window(start_time_);
 }
 
+// The copies of a checkpoint come first, since they need the same links.
+void PlacementController::move_to_start_map(Duration now) {
+  if (!migrator_.can_propose() || now < step_time_ || stream_.context.checkpoints->is_checkpoint_pending()) return;
+  if (!start_migration_) {
+    start_migration_.emplace(stream_.tile_map, start_map_,
+                             std::min<std::size_t>(1 + (now - start_time_) / copy_time_per_step, max_step_count));
+  }
+  if (const std::optional<TileMap> step = start_migration_->plan_step(stream_.tile_map, start_map_)) {
+    step_time_ = now;
+    migrator_.propose_tile_map(*step);
+    return;
+  }
+  start_version_ = stream_.tile_map.get_version();
+  begin_window(now);
+}
+
 void PlacementController::on_tick(Duration now) {
+  if (!start_version_) return move_to_start_map(now);
   if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
   if (const auto notice = migrator_.can_propose() ? monitor_.take_slow_node() : std::nullopt) empty_slow_node(*notice);
   const Duration window_duration = std::clamp(std::max(planning_factor * planning_duration_, useful_window_duration_),
@@ -77,7 +100,9 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   if (const auto& outputs = stream_.context.outputs)
     window.nodes[0].overhead_seconds +=
         static_cast<float>(delivery_cost_factor * to_seconds(outputs->take_delivery_cpu_time()));
-  if (const auto target = planner_.add_window(std::move(window), stream_.tile_map, describe_fields(stream_.registry)))
+  // The planner partitions the initial blocks, which it knows by their version.
+  const TileMap& tile_map = stream_.tile_map.get_version() == start_version_ ? start_map_ : stream_.tile_map;
+  if (const auto target = planner_.add_window(std::move(window), tile_map, describe_fields(stream_.registry)))
     migrator_.propose_tile_map(*target);
   useful_window_duration_ = std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(planner_.get_balancer().get_min_window_seconds()));
@@ -87,7 +112,11 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
 void PlacementController::record_migration(const MigrationRecord& record) {
   const FloatExceptionMask mask;
   const Duration now = stream_.context.clock->get_time();
-  planner_.record_migration(to_seconds(record.duration));
+  if (start_version_) {
+    planner_.record_migration(to_seconds(record.duration));
+  } else if (start_migration_) {
+    step_time_ = now + (now - step_time_);
+  }
   history_.add_migration({to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
                           to_seconds(record.duration)});
 }

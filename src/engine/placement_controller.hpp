@@ -4,6 +4,7 @@
 #include "balancing/placement_planner.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
+#include "placement/stepwise_migration.hpp"
 
 namespace reprise {
 
@@ -11,7 +12,8 @@ namespace reprise {
 /// moves.
 class PlacementController {
  public:
-  PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator);
+  /// The balancing begins once the tiles have moved to the homes of `start_map`.
+  PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator, TileMap start_map);
 
   void on_tick(Duration now);
   /// Saves the history. No other call follows.
@@ -19,6 +21,7 @@ class PlacementController {
 
  private:
   void save_history();
+  void move_to_start_map(Duration now);
   void empty_slow_node(const SlowdownNotice& notice);
   void begin_window(Duration now);
   void end_window(Duration now);
@@ -29,6 +32,12 @@ class PlacementController {
   LoadMonitor& monitor_;
   Migrator& migrator_;
   PlacementPlanner planner_{stream_.layout.node_count};
+  TileMap start_map_;
+  std::optional<StepwiseMigration> start_migration_;
+  /// When the step in progress was proposed, or else when the next is due: after as long a pause as the last one took.
+  Duration step_time_ = Duration::min();
+  /// That of Stream::tile_map when it had the homes of the start map. Empty until then.
+  std::optional<std::uint64_t> start_version_;
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);

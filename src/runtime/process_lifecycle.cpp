@@ -41,7 +41,7 @@ Tracer::Listener ProcessLifecycle::create_tracer_listener() {
 }
 
 void ProcessLifecycle::start_epoch() {
-  stream_.tile_map = resumer_.choose_tile_map();
+  stream_.tile_map = resumer_.choose_first_tile_map();
   epoch_ = std::make_unique<EpochRuntime>(stream_, tracer_, resumer_);
 }
 

@@ -136,6 +136,7 @@ struct NodeContext {
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
   /// Set instead of `checkpoints` in a follower, which has no rank. At this checkpoint, it calls Supervisor::stand_by.
   std::shared_ptr<ResumeReader> followed_checkpoint;
+  bool is_resume_point_provisional = false;     ///< See CheckpointId::is_provisional.
   std::shared_ptr<ProgramTimer> program_timer;  ///< Optional.
   Duration run_time_origin{0};                  ///< See TimeMarks.
   std::shared_ptr<ProgramIdentity> identity;    ///< Optional.

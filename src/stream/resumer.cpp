@@ -182,6 +182,21 @@ TileMap Resumer::choose_tile_map() const {
   return resize_tile_map(*target_->tile_map, node_count);
 }
 
+TileMap Resumer::choose_first_tile_map() const {
+  if (!target_ || !stream_.context.is_resume_point_provisional || stream_.context.options.is_placement_static ||
+      target_->tile_map.value().get_node_count() >= stream_.layout.node_count)
+    return choose_tile_map();
+  const TileMap& saved_map = *target_->tile_map;
+  TileMap tile_map(stream_.layout.node_count, saved_map.get_version() + 1);
+  for (const auto& [tile_count, homes] : saved_map.get_assignments()) tile_map.set_homes(tile_count, homes);
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    const auto tile_count = static_cast<std::uint32_t>(
+        stream_.registry.get_field(stream_.registry.find_field_key(handle)).get_tile_count());
+    if (tile_count != 0) tile_map.set_homes(tile_count, saved_map.get_homes(tile_count));
+  }
+  return tile_map;
+}
+
 void Resumer::refuse_changed_program(std::string_view evidence, std::uint64_t offset) const {
   const std::string message = fmt::format(
       "cannot resume from the {}checkpoint after {} tasks, because the program or its input has changed: {}",

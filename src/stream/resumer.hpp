@@ -43,6 +43,8 @@ class Resumer {
   [[nodiscard]] bool is_target_reached() const;
   /// The map with which the checkpoint was saved, resized to the node count. Static placement uses consecutive blocks.
   [[nodiscard]] TileMap choose_tile_map() const;
+  /// The map with which the epoch loads its tiles. After a provisional checkpoint, the added nodes begin without any.
+  [[nodiscard]] TileMap choose_first_tile_map() const;
   /// Loads the fields and the futures, and ends the fast-forward.
   void restore_checkpoint();
   /// Call this if the program ends while it is fast-forwarding, before Call::finish. Only a final checkpoint matches.

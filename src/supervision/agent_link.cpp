@@ -82,7 +82,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     if (epoch_ != 0) link_->send_message(Diagnostics{node_index_, name, content});
   }
   void commit_checkpoint(const CommitRecord& record) override {
-    link_->send_message(CommitRequest{encode_commit_record(record)});
+    link_->send_message(CommitRequest{encode_commit_record(record), record.id.is_provisional});
   }
   void report_storage_status(const std::string& message) override { link_->send_message(StorageStatus{message}); }
   void report_unreachable_node(std::uint32_t node_index, const std::string& cause) override {
@@ -193,6 +193,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);
+  options.is_resume_record_provisional = config.is_resume_record_provisional;
   options.checkpoint_interval = config.is_checkpoint_interval_adaptive ? Duration::zero() : config.checkpoint_interval;
   options.has_resume_name = config.has_resume_name;
   options.first_epoch = config.first_epoch;
@@ -217,11 +218,13 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   context.supervisor = supervisor;
   context.outputs = outputs;
   context.checkpoints = storage;
+  context.is_resume_point_provisional = config.is_resume_record_provisional;
   if (node_index == 0)
     context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
   link->deliver_commands([weak_storage = std::weak_ptr(storage), &link = *link,
                           weak_supervisor = std::weak_ptr(supervisor), weak_transport = std::weak_ptr(transport),
-                          slow_disks, position = resume_position](const ProgramCommand& command) mutable {
+                          slow_disks, position = resume_position - (config.is_resume_record_provisional ? 1 : 0)](
+                             const ProgramCommand& command) mutable {
     if (command.is_demoted) {
       if (const auto supervisor = weak_supervisor.lock()) supervisor->demote_process(weak_transport);
       return;
@@ -234,6 +237,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
       link.send_message(client->take_cost());
       client->acknowledge_checkpoint(position);
     }
+    client->acknowledge_checkpoint(command.provisional_position);
     if (command.is_stop_requested) client->request_stop();
     if (command.checkpoint_request != CheckpointService::Request::none)
       client->request_checkpoint(command.checkpoint_request);

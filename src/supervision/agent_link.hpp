@@ -51,10 +51,11 @@ struct ProgramConfig {
   bool is_directory_shared = false;
   std::string staging_directory;
   OutputLocation output_location = OutputLocation::automatic;
-  std::string history_id;                ///< Unlike `run_id`, it is unchanged by a resume on other nodes.
-  std::vector<std::string> command_ids;  ///< Of the commands that have started and resumed the run, oldest first.
-  std::uint64_t epoch_token = 0;         ///< Random, and equal on the nodes of the epoch.
-  std::string resume_record;             ///< From encode_commit_record(), or empty.
+  std::string history_id;                     ///< Unlike `run_id`, it is unchanged by a resume on other nodes.
+  std::vector<std::string> command_ids;       ///< Of the commands that have started and resumed the run, oldest first.
+  std::uint64_t epoch_token = 0;              ///< Random, and equal on the nodes of the epoch.
+  std::string resume_record;                  ///< From encode_commit_record(), or empty.
+  bool is_resume_record_provisional = false;  ///< See CheckpointId::is_provisional.
   Duration checkpoint_interval{0};
   Duration start_time{0};       ///< Of the process, on its machine's clock. Set only in its first ProgramConfig.
   Duration run_time_origin{0};  ///< See TimeMarks.
@@ -83,8 +84,9 @@ struct ProgramCommand {
   bool is_stop_requested = false;
   /// Node 0 proposes one checkpoint for each command with a request.
   CheckpointService::Request checkpoint_request = CheckpointService::Request::none;
-  bool is_demoted = false;                ///< See Supervisor::is_demoted.
-  std::vector<NodeId> slow_disk_nodes{};  ///< See storage::SlowDisks.
+  bool is_demoted = false;                 ///< See Supervisor::is_demoted.
+  std::uint64_t provisional_position = 0;  ///< The program stands by at this CheckpointId::is_provisional checkpoint.
+  std::vector<NodeId> slow_disk_nodes{};   ///< See storage::SlowDisks.
   bool operator==(const ProgramCommand&) const = default;
 };
 
@@ -108,7 +110,8 @@ struct FullDisk {
   std::string message;
 };
 struct CommitRequest {
-  std::string record;  ///< From encode_commit_record().
+  std::string record;           ///< From encode_commit_record().
+  bool is_provisional = false;  ///< See CheckpointId.
 };
 struct StorageStatus {
   std::string message;

@@ -26,16 +26,17 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address, machine_index, machine_count, domain,
                                    required_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_mark_inexact, message_count, is_followed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, version, options, secret, run_id, epoch, listen_address, addresses,
-                                   storage_peers, agent_count, is_sharing_verified, held_output_position,
-                                   is_shared_memory_enabled, is_directory_shared, staging_directory, output_location,
-                                   epoch_token, resume_record, checkpoint_interval, peer_timeout, output_mark_prefix,
-                                   invocation_id, is_changed_program_accepted, is_math_portable, pin_directory,
-                                   kept_checkpoint_count, has_resume_name, first_epoch, can_reject_checkpoint,
-                                   is_checkpoint_interval_adaptive, is_follower, history_id, command_ids, start_time,
-                                   run_time_origin, command_pid, checkpoint_filter, has_earlier_lines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, is_resume_record_provisional, version, options, secret, run_id, epoch,
+                                   listen_address, addresses, storage_peers, agent_count, is_sharing_verified,
+                                   held_output_position, is_shared_memory_enabled, is_directory_shared,
+                                   staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
+                                   peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
+                                   is_math_portable, pin_directory, kept_checkpoint_count, has_resume_name, first_epoch,
+                                   can_reject_checkpoint, is_checkpoint_interval_adaptive, is_follower, history_id,
+                                   command_ids, start_time, run_time_origin, command_pid, checkpoint_filter,
+                                   has_earlier_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
-                                   is_demoted, slow_disk_nodes)
+                                   is_demoted, provisional_position, slow_disk_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
@@ -47,7 +48,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text, needs_restart)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnleasedCode, files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnExit, exit_status)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record, is_provisional)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_request_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message, activity)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)

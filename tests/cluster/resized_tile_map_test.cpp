@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "placement/stepwise_migration.hpp"
+
 namespace reprise {
 namespace {
 
@@ -18,6 +20,24 @@ Homes resize_homes(const Homes& homes, std::uint32_t old_node_count, std::uint32
 
 TEST(ResizedTileMap, GivesTheTilesOfARemovedNodeToItsNeighboursBeforeAnEmptyNode) {
   EXPECT_EQ(resize_homes({0, 0, 0, 2, 2, 4, 4, 3, 3}, 5, 4), (Homes{0, 0, 0, 2, 2, 3, 2, 3, 3}));
+}
+
+TEST(StepwiseMigration, ReachesTheTargetWithFewTilesForEachNodeInAStep) {
+  const TileMap target(8);
+  TileMap current(8, 1);
+  current.set_homes(64, TileMap(6).get_homes(64));
+  const StepwiseMigration migration(current, target, 6);
+  int step_count = 0;
+  for (; const auto step = migration.plan_step(current, target); ++step_count) {
+    const std::vector<TileMove> moves = current.list_moves(*step);
+    for (std::uint32_t node = 0; node < 8; ++node) {
+      EXPECT_LE(std::ranges::count(moves, node, &TileMove::source), 2);
+      EXPECT_LE(std::ranges::count(moves, node, &TileMove::destination), 2);
+    }
+    current = *step;
+  }
+  EXPECT_EQ(current.get_homes(64), target.get_homes(64));
+  EXPECT_LE(step_count, 8);
 }
 
 TEST(ResizedTileMap, UsesBlocksAfterALargeChange) {

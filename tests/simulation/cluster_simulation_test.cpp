@@ -89,6 +89,15 @@ TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   EXPECT_GT(summary["handovers"], seeds_per_test / 2);
 }
 
+class ClusterSimulationHandoverTest : public ::testing::TestWithParam<SeedRange> {};
+
+TEST_P(ClusterSimulationHandoverTest, KeepsEveryPromise) {
+  const auto& [schedule, first_seed, seed_count] = GetParam();
+  EXPECT_GT(simulate_seeds(first_seed, seed_count, schedule)["provisional_epochs"], seed_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationHandoverTest, split_seeds({"handover"}, 40, 10), format_range_name);
+
 TEST(ClusterSimulationResumeTest, AFinishedRunPrintsItsLastLineAgain) {
   // With seed 8292, the run finishes two epochs after its final checkpoint.
   for (const int seed : {8292, 20577}) EXPECT_EQ(simulate_seeds(seed, 1)["failures"], 0);

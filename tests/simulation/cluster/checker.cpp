@@ -68,6 +68,7 @@ void Checker::observe_program_start(const ProgramConfig& config) {
   for (const StoragePeer& peer : config.storage_peers) started.active_nodes.push_back(peer.id);
   started.resume_record = config.resume_record;
   if (const auto record = decode_commit_record(config.resume_record)) started.resume_position = record->id.position;
+  started.is_provisional = config.is_resume_record_provisional;
   started.start_time = simulation_.get_scheduler().get_time();
   Epoch& epoch = epochs_.emplace(config.epoch, started).first->second;
   if (epoch.active_nodes != started.active_nodes || epoch.resume_record != started.resume_record ||
@@ -95,7 +96,7 @@ void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t 
   acknowledged_position_ = position;
   check_resume_positions();
   const Epoch& epoch = epochs_.at(epoch_number);
-  if (position == epoch.resume_position) return;
+  if (position == epoch.resume_position && !epoch.is_provisional) return;
   writing_epoch_ = epoch_number;
   const std::string& record = epoch.requested_records.at(position);
   check_copies(record, is_directory_shared_ ? 1 : std::min(replication_factor, epoch.active_nodes.size()));
@@ -127,7 +128,9 @@ void Checker::check_last_copies() {
   // The commit of a repair, or one that is about to be acknowledged, may have replaced the record.
   const Epoch& epoch = epochs_.at(get_newest_epoch());
   if (!epoch.requested_records.empty()) return check_copies(epoch.requested_records.rbegin()->second, 1);
-  check_copies(epoch.resume_record, 1);
+  check_copies(epoch.is_provisional ? epochs_.at(writing_epoch_).requested_records.at(acknowledged_position_)
+                                    : epoch.resume_record,
+               1);
 }
 
 void Checker::observe_extension(WorkloadResult expected) {

@@ -64,6 +64,7 @@ class Checker {
     std::vector<NodeId> active_nodes;
     std::string resume_record;
     std::uint64_t resume_position = 0;
+    bool is_provisional = false;  ///< `resume_record` must be committed like a new one.
     Duration start_time{};
     std::set<std::uint32_t> started_ranks;
     std::map<std::uint64_t, std::string> requested_records;  ///< By position.

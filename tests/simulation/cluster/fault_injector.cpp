@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "checkpoint/pack_file.hpp"
+
 namespace reprise::simulation {
 
 using namespace std::chrono_literals;
@@ -74,6 +76,22 @@ void FaultInjector::signal_standby() {
   const bool is_kill = random_.draw_chance(0.5);
   cluster_.log(fmt::format("FAULT: {} to the standby on node {}", is_kill ? "SIGKILL" : "SIGSTOP", node));
   is_kill ? standby->kill() : standby->pause();
+}
+
+void FaultInjector::remove_provisional_copies() {
+  const NodeId node = draw_node();
+  cluster_.log(fmt::format("FAULT: node {} loses its unacknowledged packs", node));
+  const std::uint64_t position = cluster_.get_checker().get_acknowledged_position();
+  const Process& process = cluster_.get_machine(node).start_process([position](Platform& platform) {
+    Disk& disk = platform.get_disk();
+    const Path directory = Path(node_directory) / "checkpoints";
+    for (const std::string& name :
+         disk.exists(directory) ? disk.list_directory(directory) : std::vector<std::string>()) {
+      const auto origin = storage::parse_pack_file_name(name);
+      if (origin && origin->id.position > position && !name.starts_with("output-")) disk.remove(directory / name);
+    }
+  });
+  simulation_.run_until([&] { return !process.is_running(); }, 1min);
 }
 
 void FaultInjector::heal_all_faults() {

@@ -24,6 +24,8 @@ class FaultInjector {
   void inject_false_suspicion();
   /// Kills or pauses a standby.
   void signal_standby();
+  /// Removes the tiles from one disk that are newer than the last acknowledged checkpoint.
+  void remove_provisional_copies();
   void heal_all_faults();
   /// Disks no longer roll back to their contents before this call.
   void forget_old_disks() { old_disks_.assign(old_disks_.size(), {}); }

@@ -47,6 +47,7 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.fault_count += result.fault_count;
     total.promotion_count += result.promotion_count;
     total.handover_count += result.handover_count;
+    total.provisional_epoch_count += result.provisional_epoch_count;
     total.epoch_count += result.epoch_count;
     total.acknowledgement_count += result.acknowledgement_count;
     total.replayed_task_count += result.replayed_task_count;
@@ -58,14 +59,14 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
-             R"("promotions": {}, "handovers": {}, )"
+             R"("promotions": {}, "handovers": {}, "provisional_epochs": {}, )"
              R"("interventions": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("migrations": {}, "replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.promotion_count, total.handover_count, total.intervention_count, total.repeated_line_count,
-             total.recovery_milliseconds, total.migration_count, total.replayed_task_count, total.simulated_seconds,
-             total.digest);
+             total.promotion_count, total.handover_count, total.provisional_epoch_count, total.intervention_count,
+             total.repeated_line_count, total.recovery_milliseconds, total.migration_count, total.replayed_task_count,
+             total.simulated_seconds, total.digest);
 }
 
 int run_seeds(const Options& options) {
@@ -112,6 +113,7 @@ int main(int argument_count, char** arguments) {
                                                   {"outage", Schedule::outage},
                                                   {"publisher", Schedule::publisher},
                                                   {"standby", Schedule::standby},
+                                                  {"handover", Schedule::handover},
                                                   {"slow", Schedule::slow},
                                                   {"corruption", Schedule::corruption},
                                                   {"output", Schedule::output},

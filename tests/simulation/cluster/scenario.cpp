@@ -67,6 +67,11 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
     config.target_active_count = 1 + random.draw_integer(config.nodes.size());
     config.checkpoint_interval = random.draw_duration(1s, 4s);
   }
+  if (schedule == Schedule::handover) {
+    config.target_active_count = config.nodes.size();
+    config.shared_directory.clear();
+    config.checkpoint_interval = random.draw_duration(1s, 4s);
+  }
   if (has_degradations(schedule)) {
     config.nodes.resize(7 + random.draw_integer(4));
     for (std::size_t node = 0; node < config.nodes.size(); ++node)
@@ -92,17 +97,19 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
   config.is_checkpoint_interval_adaptive = seed % 5 == 0;
   if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
   constexpr std::array locations{OutputLocation::automatic, OutputLocation::coordinator, OutputLocation::local};
-  if (schedule == Schedule::output) config.output_location = locations[seed / 3 % locations.size()];
+  if (schedule == Schedule::output || schedule == Schedule::handover)
+    config.output_location = locations[seed / 3 % locations.size()];
   if (schedule == Schedule::publisher) config.output_location = locations[seed / 3 % 2];
   return config;
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
   const bool has_changes = schedule == Schedule::attrition || schedule == Schedule::reclamation ||
-                           has_degradations(schedule) || has_random_changes(schedule);
+                           schedule == Schedule::handover || has_degradations(schedule) || has_random_changes(schedule);
   Workload workload =
       generate_workload(random, config.target_active_count, (has_changes ? 5 : 1) * fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
+  if (schedule == Schedule::handover) workload.has_stores = random.draw_chance(0.5);
   workload.has_migrations = has_migrations;
   if (schedule == Schedule::reclamation) {
     workload.has_stores = workload.has_named_checkpoints = true;
@@ -151,6 +158,7 @@ class Scenario {
 
     statistics_.promotion_count = cluster_.get_stage_count(Stage::promotion);
     statistics_.handover_count = cluster_.get_stage_count(Stage::handover);
+    statistics_.provisional_epoch_count = cluster_.get_stage_count(Stage::provisional_start);
     statistics_.epoch_count = cluster_.get_checker().get_newest_epoch();
     statistics_.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
     statistics_.migration_count = cluster_.get_stage_count(Stage::migration_proposal);
@@ -187,6 +195,8 @@ class Scenario {
       run_with_bit_flips();
     } else if (schedule_ == Schedule::standby) {
       run_with_faults_of_standbys();
+    } else if (schedule_ == Schedule::handover) {
+      run_with_faults_in_handovers();
     } else if (schedule_ == Schedule::slow) {
       run_with_slow_machines();
     } else if (schedule_ == Schedule::startup) {
@@ -262,6 +272,33 @@ class Scenario {
     if (random_.draw_chance(0.5)) injector_.signal_standby();
     if (injector_.inject_fault()) start_run(true);
     if (!wait_for_outcome(random_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
+  }
+
+  void run_with_faults_in_handovers() {
+    // A quick checkpoint is never provisional.
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      cluster_.get_machine(node).get_disk().set_sync_delay(60ms);
+    for (int count = 0; count < 4; ++count) {
+      injector_.heal_all_faults();
+      if (!cluster_.wait_for_stage(Stage::acknowledgement, 2min)) return;
+      const NodeId node = random_.draw_integer(cluster_.get_node_count());
+      cluster_.log(fmt::format("FAULT: the agent of node {} is killed, and returns after the recovery", node));
+      if (Process* agent = cluster_.get_node(node).agent) agent->kill();
+      cluster_.wait_for_stage(Stage::recovery, 20s);
+      cluster_.start_agent(node, config_.has_launcher);
+      if (!cluster_.wait_for_stage(Stage::provisional_checkpoint, 1min)) continue;
+      ++statistics_.fault_count;
+      if (random_.draw_chance(0.2)) {
+        injector_.remove_provisional_copies();
+      } else {
+        if (random_.draw_chance(0.6)) cluster_.wait_for_stage(Stage::provisional_start, 10s);
+        if (wait_for_outcome(random_.draw_duration(100us, 2s))) return;
+        if (random_.draw_chance(0.2)) injector_.signal_standby();
+        if (injector_.inject_fault()) start_run(true);
+      }
+      if (wait_for_outcome(random_.draw_duration(100ms, 20s))) return;
+    }
+    injector_.heal_all_faults();
   }
 
   void run_with_transient_faults() {

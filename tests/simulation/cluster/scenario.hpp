@@ -22,6 +22,7 @@ enum class Schedule {
   degraded,          ///< See inject_degradation().
   any_degraded,      ///< See inject_any_degradation().
   coordinator_link,  ///< See inject_coordinator_link_fault().
+  handover,  ///< Random faults during handovers with provisional checkpoints, and the loss of their only copies.
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().
@@ -34,6 +35,7 @@ struct ScenarioStatistics {
   std::uint64_t epoch_count = 0;
   std::uint64_t promotion_count = 0;
   std::uint64_t handover_count = 0;  ///< Each active node counts.
+  std::uint64_t provisional_epoch_count = 0;
   std::uint64_t acknowledgement_count = 0;
   std::uint64_t replayed_task_count = 0;    ///< In the last epoch.
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.

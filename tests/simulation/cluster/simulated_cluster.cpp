@@ -192,6 +192,7 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
     cluster_.nodes_[node_].program = &process_;
     cluster_.program_epochs_[&process_] = config.epoch;
     ++cluster_.stage_counts_[Stage::program_start];
+    if (*is_starting_ && config.is_resume_record_provisional) ++cluster_.stage_counts_[Stage::provisional_start];
     cluster_.log(fmt::format("node {} starts rank {} of {} in epoch {} from position {}", node_,
                              config.options.node_index, config.options.node_count, config.epoch,
                              decode_commit_record(config.resume_record).value_or(CommitRecord{}).id.position));
@@ -237,7 +238,10 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
       cluster.log(fmt::format("node {} ends its snapshot", node));
       ++cluster.stage_counts_[Stage::snapshot_end];
     }
-    if (const auto* request = std::get_if<CommitRequest>(message)) {
+    if (const auto* request = std::get_if<CommitRequest>(message); request != nullptr && request->is_provisional) {
+      cluster.log(fmt::format("node {} has saved a provisional checkpoint", node));
+      ++cluster.stage_counts_[Stage::provisional_checkpoint];
+    } else if (request != nullptr) {
       cluster.log(fmt::format("node {} requests a commit at position {}", node,
                               decode_commit_record(request->record)->id.position));
       ++cluster.stage_counts_[Stage::commit_request];

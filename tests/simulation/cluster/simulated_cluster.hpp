@@ -25,8 +25,10 @@ class SimulatedCluster {
     promotion,     ///< Of a standby.
     handover,      ///< An active node stands by.
     migration_proposal,
-    publication,  ///< On the shared file system.
-    recovery      ///< An epoch starts after a failure.
+    publication,             ///< On the shared file system.
+    recovery,                ///< An epoch starts after a failure.
+    provisional_checkpoint,  ///< Rank 0 has passed its record to the agent.
+    provisional_start        ///< Rank 0 resumes from it.
   };
 
   struct Node {
