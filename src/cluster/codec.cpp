@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, host
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, incarnation, is_drain, run_time, is_released, is_replaced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Symptom, node, kind, description, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthReport, symptoms, fast_link_nodes, slow_disk_nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthRequest, link_test_nodes, is_run_stalled, is_checkpoint_late)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthRequest, link_test_nodes, is_run_stalled, is_checkpoint_late,
+                                   should_test_links)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Exclusion, kind, cause, incarnation, end_run_time, cut_peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredMembership, run_id, membership)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage, outputs_by_index,

@@ -285,7 +285,10 @@ std::optional<std::string> Coordinator::find_handover_cause(bool has_progressed)
     if (state_.is_placement_outdated) return "the copies are spread over the machines that have joined";
   }
   std::erase_if(spares, [&](const Member& spare) {
-    return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
+    // The first write of a spare tests its disk.
+    const SubtreeProgress& progress = member_.get_children().at(spare.node).subtree.progress;
+    return progress.standby_state != StandbyState::ready || progress.saved_sequence == 0 ||
+           excluder_.is_spare_degraded(spare.node);
   });
   const std::size_t added_count = std::min(spares.size(), available_count);
   const bool is_due = is_growth_requested() ? added_count == available_count

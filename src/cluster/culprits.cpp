@@ -73,12 +73,21 @@ std::vector<Symptom> choose_culprits(const AgentConfig& config, const HealthEvid
   return culprits;
 }
 
-std::set<NodeId> list_degraded_spares(const AgentConfig& config, const HealthEvidence& evidence) {
-  std::set<NodeId> spares;
+std::map<NodeId, std::string> list_degraded_spares(const AgentConfig& config, const HealthEvidence& evidence) {
+  std::map<NodeId, std::string> spares;
+  // A spare delays no checkpoint until it has a rank.
+  HealthEvidence overdue_evidence = evidence;
+  overdue_evidence.is_checkpoint_overdue = true;
   for (const Symptom& symptom : evidence.report.symptoms) {
-    if (symptom.is_confirmed() && std::ranges::count(evidence.spares, symptom.node) != 0 &&
-        (symptom.kind == Degradation::blocked_thread || is_blame_justified(config, evidence, symptom.kind)))
-      spares.insert(symptom.node);
+    if (std::ranges::count(evidence.spares, symptom.node) == 0) continue;
+    // One such write would already make it miss the promise of a succession.
+    const bool is_slow_write = symptom.kind == Degradation::slow_disk && symptom.duration >= slow_write_duration;
+    if (!symptom.is_confirmed() && !is_slow_write && symptom.kind != Degradation::slow_link) continue;
+    if (symptom.kind != Degradation::blocked_thread && !is_blame_justified(config, overdue_evidence, symptom.kind))
+      continue;
+    const char* suspicion =
+        is_slow_write ? "its disk takes seconds to save a commit record" : "its link is being tested";
+    spares.emplace(symptom.node, symptom.is_confirmed() ? symptom.description : suspicion);
   }
   return spares;
 }

@@ -21,8 +21,8 @@ struct HealthEvidence {
 /// Returns a confirmed symptom for each active node that should give up its rank.
 std::vector<Symptom> choose_culprits(const AgentConfig& config, const HealthEvidence& evidence);
 
-/// The spares that would be culprits if they had a rank.
-std::set<NodeId> list_degraded_spares(const AgentConfig& config, const HealthEvidence& evidence);
+/// The spares that would be culprits if they had a rank, or may soon be found to be, with the cause.
+std::map<NodeId, std::string> list_degraded_spares(const AgentConfig& config, const HealthEvidence& evidence);
 
 /// The active nodes on the machines whose disks store copies slowly, unless those are half of the active machines.
 std::vector<NodeId> choose_slow_disks(const AgentConfig& config, const HealthEvidence& evidence);

@@ -106,6 +106,8 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   if (state_.is_acknowledged && state_.checkpoint) update_standbys(state_.checkpoint->get_record());
   if (!rank) {
     node.fitness.is_on_trial = true;
+    // Its link may have cost it its rank.
+    if (!node.former_neighbours.empty()) node.health.request_link_tests();
     probe_former_neighbours();
     return;
   }
@@ -313,6 +315,7 @@ void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
     node_.health.request_link_tests();
   health_request_.is_run_stalled = heartbeat.health_request.is_run_stalled;
   health_request_.is_checkpoint_late = heartbeat.health_request.is_checkpoint_late;
+  health_request_.should_test_links = heartbeat.health_request.should_test_links;
   parent_heartbeat_time_ = heartbeat.time;
   node_.root_time = heartbeat.root_time;
   node_.advance_run_time(heartbeat.run_time);

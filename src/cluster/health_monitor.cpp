@@ -174,6 +174,7 @@ void HealthMonitor::handle_tick(const std::vector<Member>& active_nodes, const E
                                         : record.task_count < state.history.acknowledged_task_count);
   });
   check_program();
+  if (request.should_test_links) request_link_tests();
   check_disk(request.is_checkpoint_late);
   if (exclusion == nullptr) reached_peer_.reset();
   if (exclusion != nullptr && exclusion->cut_peer &&

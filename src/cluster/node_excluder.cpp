@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/protocol.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "cluster/member_tree.hpp"
 
@@ -18,6 +19,7 @@ constexpr Duration measurement_delay = 4s;
 constexpr Duration checkpoint_allowance = 8s;
 constexpr double min_disk_bytes_per_second = 20e6;
 constexpr Duration min_handover_timeout = 3s;
+constexpr Duration link_test_period = 30s;
 constexpr Duration first_back_off = 1min;
 constexpr std::uint32_t max_back_off_exponent = 6;
 
@@ -68,13 +70,18 @@ HealthEvidence NodeExcluder::collect_evidence(const SubtreeState& total) const {
   return evidence;
 }
 
-void NodeExcluder::request_measurements(const HealthEvidence& evidence) {
+void NodeExcluder::request_measurements(const HealthEvidence& evidence, const SubtreeProgress& progress) {
   const Duration now = node_.get_time();
   const std::uint64_t position = member_.get_program().get_node_report().task_position;
   if (std::exchange(task_position_, position) != position) progress_time_ = now;
   HealthRequest request;
   request.is_checkpoint_late = get_checkpoint_age() >= measurement_delay;
   request.is_run_stalled = request.is_checkpoint_late || now - progress_time_ >= measurement_delay;
+  // A link that drops large packets passes all heartbeats.
+  request.should_test_links =
+      now >= next_link_test_time_ &&
+      (evidence.is_checkpoint_overdue || storage::is_missing_copy_message(progress.storage_status));
+  if (request.should_test_links) next_link_test_time_ = now + link_test_period;
   const auto needs_comparison = [&](const Symptom& symptom) {
     return symptom.kind == Degradation::slow_link && !state_.history.degraded_nodes.contains(symptom.node);
   };
@@ -149,7 +156,7 @@ std::optional<std::string> NodeExcluder::find_handover_cause() const {
 
 void NodeExcluder::handle_tick(const SubtreeState& total) {
   const HealthEvidence evidence = collect_evidence(total);
-  request_measurements(evidence);
+  request_measurements(evidence, total.progress);
   update_slow_disks(evidence);
   degraded_spares_ = list_degraded_spares(node_.config, evidence);
   stop_obstacle_.clear();
@@ -169,6 +176,8 @@ void NodeExcluder::handle_tick(const SubtreeState& total) {
     const auto& [node, exclusion] = *state.history.degraded_nodes.begin();
     state.degradation_message = describe_symptom(node, exclusion.cause);
   }
+  if (state.degradation_message.empty() && !degraded_spares_.empty())
+    state.degradation_message = describe_symptom(degraded_spares_.begin()->first, degraded_spares_.begin()->second);
   if (state.history.degraded_nodes != state_.history.degraded_nodes ||
       state.degradation_message != state_.degradation_message)
     member_.apply_state(std::move(state));

@@ -28,7 +28,7 @@ class NodeExcluder {
   /// How long the checkpoint or the commit that is in progress has taken.
   [[nodiscard]] Duration get_checkpoint_age() const;
   [[nodiscard]] HealthEvidence collect_evidence(const SubtreeState& total) const;
-  void request_measurements(const HealthEvidence& evidence);
+  void request_measurements(const HealthEvidence& evidence, const SubtreeProgress& progress);
   void update_slow_disks(const HealthEvidence& evidence);
   void exclude_culprits(const HealthEvidence& evidence, bool is_running, RunHistory& history);
   /// Starts the back-off of new exclusions, and ends those whose nodes have passed their tests.
@@ -43,7 +43,8 @@ class NodeExcluder {
   std::uint64_t task_position_ = 0;
   std::optional<Duration> checkpoint_start_time_;
   std::optional<Duration> handover_deadline_;
-  std::set<NodeId> degraded_spares_;
+  Duration next_link_test_time_ = Duration::min();  ///< Of all nodes.
+  std::map<NodeId, std::string> degraded_spares_;   ///< See list_degraded_spares().
   std::string stop_obstacle_;
 };
 

@@ -45,6 +45,7 @@ struct HealthRequest {
   std::vector<NodeId> link_test_nodes{};
   bool is_run_stalled = false;
   bool is_checkpoint_late = false;
+  bool should_test_links = false;  ///< Applies to all nodes, in addition to `link_test_nodes`.
 };
 
 /// Why a degraded node has no rank, and from when it may be tested.

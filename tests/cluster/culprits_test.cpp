@@ -58,6 +58,15 @@ TEST_F(Culprits, CopiesAvoidSlowDisksOnlyWhileThoseAreAMinority) {
   EXPECT_THAT(choose_slow_disks(config_, evidence_), IsEmpty());
 }
 
+TEST_F(Culprits, ASuspectSpareGetsNoRank) {
+  evidence_.report.fast_link_nodes = {0, 1};
+  add_symptom(6, Degradation::slow_link, false);
+  evidence_.report.symptoms.push_back({7, Degradation::slow_disk, "", 1s});
+  EXPECT_THAT(list_degraded_spares(config_, evidence_), ElementsAre(::testing::Key(6)));
+  evidence_.report.symptoms.back().duration = slow_write_duration;
+  EXPECT_THAT(list_degraded_spares(config_, evidence_), ElementsAre(::testing::Key(6), ::testing::Key(7)));
+}
+
 TEST_F(Culprits, ASlowLinkKeepsItsRankWhileItDelaysNothingAndNoSpareIsLeft) {
   add_symptom(3, Degradation::slow_link);
   evidence_.report.fast_link_nodes = {0, 1};

@@ -49,13 +49,13 @@ def check_files(scenario: Scenario) -> Verdict:
     wait_until(lambda: "at the provisional checkpoint" in cluster.read_log(0), "a provisional checkpoint", 120)
     etcd_pids = find_processes("etcd")
     send_signal(etcd_pids, signal.SIGSTOP)
+    SYNC_TABLE.write_bytes(bytes(4 * NODE_COUNT))
     output_directory = cluster.get_working_directory(0) / "out"
     store_count = len(list(output_directory.glob("*.zarr")))
     poll_until(lambda: len(list(output_directory.glob("*.zarr"))) >= store_count + 2, 4)
     if not scenario.is_control:
         cluster.kill_node(1)
     send_signal(etcd_pids, signal.SIGCONT)
-    SYNC_TABLE.write_bytes(bytes(4 * NODE_COUNT))
     fast_mode_path.touch()
     status = cluster.wait_for_exit(120)
     print(cluster.read_log(0))
