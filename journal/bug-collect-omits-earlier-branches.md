@@ -14,8 +14,12 @@ several machines, and their copies were gone. An extension lost the store that h
 **Fix.** A resume from an older checkpoint keeps the newest one's catalog. `collect` restores its records that are outside the resumed checkpoint's history, unless a later catalog has the path.
 
 **A wrong guess.** An existing file first won only if it was newer than the record. `backups-local-return-keeps-other-branch` failed: a return puts the files of its checkpoint back with their old times.
-Now every file wins, except an unchanged one of an earlier `collect`.
+Letting every file win was wrong too: a second tester found that a previous job's file then stayed. A file now wins if it is later than the resume that abandoned the catalog, or, where one machine has all
+nodes, later than the run's start. The record's own time is no bound, since a task may write an earlier version after the launch of a later one.
+
+**A regression.** An extension that wrote and then removed a restart file got the first command's file back, since a removed output leaves the catalog. `collect` now reads the final changes of every command,
+which under `local` have a file for each epoch. A command that was killed has left none, so an output that only it has removed returns.
 
 **Cost.** The copies of those outputs stay until `collect`. Outputs that earlier versions have abandoned have no such record.
 
-**Test.** `collect-omits-finished-branch`.
+**Tests.** `collect-omits-finished-branch`, `collect-keeps-stale-branch-output` and `collect-restores-removed-outputs`.

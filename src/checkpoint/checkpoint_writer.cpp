@@ -160,6 +160,9 @@ bool CheckpointWriter::repair_checkpoint(Manifest manifest) {
   log_.resume_log(manifest);
   std::erase_if(manifest.abandoned_catalogs,
                 [&](const AbandonedCatalog& catalog) { return is_collected(catalog, manifest); });
+  for (AbandonedCatalog& catalog : manifest.abandoned_catalogs) {
+    if (catalog.resume_time == 0) catalog.resume_time = start_time_.time_since_epoch() / std::chrono::nanoseconds(1);
+  }
   abandoned_catalogs_ = manifest.abandoned_catalogs;
   insert_packs(inherited_packs_, manifest.packs);
   insert_packs(inherited_packs_, report.packs);

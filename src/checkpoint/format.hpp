@@ -151,7 +151,14 @@ struct AbandonedCatalog {
   // CheckpointId::origin_epoch and CheckpointId::position of the resumed checkpoint.
   std::uint64_t resumed_epoch = 0;
   std::uint64_t resumed_position = 0;
-  static auto get_fields(auto& self) { return std::tie(self.segments, self.resumed_epoch, self.resumed_position); }
+  std::uint64_t last_epoch = 0;   ///< Of the record that had the catalog.
+  bool is_final = false;          ///< Its checkpoint was a final one.
+  std::uint64_t resume_time = 0;  ///< On node 0's machine, in nanoseconds since 1970.
+  static constexpr std::size_t required_field_count = 3;
+  static auto get_fields(auto& self) {
+    return std::tie(self.segments, self.resumed_epoch, self.resumed_position, self.last_epoch, self.is_final,
+                    self.resume_time);
+  }
 };
 
 struct Manifest {

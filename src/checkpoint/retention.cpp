@@ -170,7 +170,8 @@ Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest s
   }
   selected.abandoned_catalogs = std::move(newest.abandoned_catalogs);
   if (!newest.output_segments.empty()) {
-    selected.abandoned_catalogs.push_back({newest.output_segments, record.id.origin_epoch, record.id.position});
+    selected.abandoned_catalogs.push_back({newest.output_segments, record.id.origin_epoch, record.id.position,
+                                           record.epoch, is_final(record.retained.at(0).kind)});
   }
   selected.outputs = has_catalog ? Blob{} : std::move(newest.outputs);
   selected.output_segments = std::move(has_catalog ? segments : newest.output_segments);

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "output/final_changes.hpp"
+
 namespace reprise::cli {
 namespace {
 
@@ -27,31 +29,45 @@ bool is_abandoned(const OutputRecord& record, const storage::AbandonedCatalog& c
   return !is_descendant(resumed_id, id, forks);
 }
 
+/// The paths from which the commands after that of `catalog` have removed an output.
+std::set<std::string> list_later_changes(const CommandHistory& history, const storage::AbandonedCatalog& catalog) {
+  std::set<std::string> paths;
+  for (const std::string& document : history.change_documents) {
+    for (const files::OutputChange& change :
+         output::decode_final_changes({&document, 1}, catalog.last_epoch + 1, history.working_directory)) {
+      if (change.position >= catalog.resumed_position) paths.insert(change.path);
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 std::vector<OutputRecord> list_abandoned_outputs(
-    const storage::Manifest& manifest, const std::vector<BranchFork>& forks, const std::vector<OutputRecord>& records,
-    const CollectedFiles& collected,
-    const std::function<std::vector<OutputRecord>(const storage::OutputSegment&)>& read_segment) {
+    const CommandHistory& history, const std::vector<OutputRecord>& records,
+    const std::function<std::vector<OutputRecord>(const storage::AbandonedCatalog&)>& read_catalog) {
   std::vector<OutputRecord> outputs;
   std::set<std::string> later_paths;
   insert_paths(later_paths, records);
-  for (const storage::AbandonedCatalog& catalog : std::views::reverse(manifest.abandoned_catalogs)) {
+  for (const storage::AbandonedCatalog& catalog : std::views::reverse(history.manifest.abandoned_catalogs)) {
     const std::size_t first_index = outputs.size();
-    for (const storage::OutputSegment& segment : catalog.segments) {
-      for (OutputRecord& record : read_segment(segment)) {
-        if (!is_abandoned(record, catalog, forks)) continue;
-        const auto is_replaced = [&](const std::string& path) {
-          // The records of a history are compared with its store when they are appended.
-          return later_paths.contains(path) || (record.history_stamp.empty() && collected.has_other_file(path));
-        };
-        std::erase_if(record.links, [&](const OutputLink& link) { return is_replaced(link.path); });
-        if (is_replaced(record.path)) {
-          if (record.links.empty()) continue;
-          record.end_position = std::max(record.end_position, record.position + 1);
-        }
-        outputs.push_back(std::move(record));
+    const std::set<std::string> changed_paths = list_later_changes(history, catalog);
+    const auto min_time = history.start_time.value_or(static_cast<std::int64_t>(catalog.resume_time));
+    for (OutputRecord& record : read_catalog(catalog)) {
+      if (!is_abandoned(record, catalog, history.record.forks)) continue;
+      const auto is_replaced = [&](const std::string& path) {
+        const Path target = get_system_disk().resolve_path(path);
+        // The records of a history are compared with its store when they are appended.
+        return later_paths.contains(path) || changed_paths.contains(target) ||
+               changed_paths.contains(target / ".zgroup") ||
+               (record.history_stamp.empty() && history.collected.has_other_file(path, min_time));
+      };
+      std::erase_if(record.links, [&](const OutputLink& link) { return is_replaced(link.path); });
+      if (is_replaced(record.path)) {
+        if (record.links.empty()) continue;
+        record.end_position = std::max(record.end_position, record.position + 1);
       }
+      outputs.push_back(std::move(record));
     }
     insert_paths(later_paths, std::span(outputs).subspan(first_index));
   }

@@ -117,7 +117,7 @@ class Collector {
     for (const OutputRecord& record : records)
       last_positions[record.path] = std::max(last_positions[record.path], record.position);
     if (!are_outputs_local_) erase_removed_outputs(records);
-    add_abandoned_outputs(manifest, collected, records);
+    add_abandoned_outputs(manifest, metadata, collected, records);
     for (OutputRecord& record : records) {
       if (record.is_directory() && record.history_stamp.empty()) release.paths.push_back(base_directory / record.path);
       if (record.history_change.position == 0 && is_released(record)) {
@@ -341,14 +341,27 @@ class Collector {
     return records;
   }
 
-  void add_abandoned_outputs(const Manifest& manifest, const CollectedFiles& collected,
-                             std::vector<OutputRecord>& records) const {
-    auto outputs =
-        list_abandoned_outputs(manifest, record_->forks, records, collected, [this](const OutputSegment& segment) {
-          auto segment_records = decode<std::vector<OutputRecord>>(read_blob(segment.records));
-          rebase_links(segment_records);
-          return segment_records;
-        });
+  void add_abandoned_outputs(const Manifest& manifest, const CheckpointMetadata& metadata,
+                             const CollectedFiles& collected, std::vector<OutputRecord>& records) const {
+    if (manifest.abandoned_catalogs.empty()) return;
+    CommandHistory history{manifest, *record_, collected, {}, working_directory_, std::nullopt};
+    // Any machine may have had rank 0 in an earlier command.
+    for (const Machine& machine : machines_) append_change_documents(machine, history.change_documents);
+    if (machines_.size() == 1 && has_node_majority_)
+      history.start_time = files::decode_start_time(metadata.input_records);
+    auto outputs = list_abandoned_outputs(history, records, [&](const AbandonedCatalog& catalog) {
+      std::vector<OutputRecord> catalog_records;
+      for (const OutputSegment& segment : catalog.segments)
+        std::ranges::move(decode<std::vector<OutputRecord>>(read_blob(segment.records)),
+                          std::back_inserter(catalog_records));
+      if (catalog.is_final) {
+        const auto changes = output::decode_final_changes(history.change_documents, catalog.last_epoch,
+                                                          working_directory_, catalog.last_epoch);
+        output::apply_final_changes(disk_, changes, catalog_records);
+      }
+      rebase_links(catalog_records);
+      return catalog_records;
+    });
     // After a return to its branch, the program may have removed an output, and thereby its copies.
     const auto has_copy = [this](const Pack& pack) { return holders_.contains(format_file_name(pack)); };
     const bool may_miss_copies = machines_.size() - answer_count_ >= replication_factor || !has_node_majority_;
@@ -366,16 +379,18 @@ class Collector {
     }
   }
 
+  void append_change_documents(const Machine& machine, std::vector<std::string>& documents) const {
+    const Reply reply = machine.call({.kind = CopyRequest::Kind::read_changes});
+    if (!reply.is_success && &machine == machines_.data()) throw std::runtime_error(reply.data);
+    if (reply.is_success)
+      std::ranges::move(decode<std::vector<std::string>>(reply.data), std::back_inserter(documents));
+  }
+
   /// Unless the program has ended, this omits the changes that follow the checkpoint.
   [[nodiscard]] std::vector<files::OutputChange> read_final_changes(std::span<const Machine> machines) const {
     std::vector<std::string> documents;
     for (const Machine& machine : machines) {
-      const bool is_own_machine = &machine == machines_.data();
-      if (!is_own_machine && !machine.has_rank_zero) continue;
-      const Reply reply = machine.call({.kind = CopyRequest::Kind::read_changes});
-      if (!reply.is_success && is_own_machine) throw std::runtime_error(reply.data);
-      if (reply.is_success)
-        std::ranges::move(decode<std::vector<std::string>>(reply.data), std::back_inserter(documents));
+      if (&machine == machines_.data() || machine.has_rank_zero) append_change_documents(machine, documents);
     }
     auto changes = output::decode_final_changes(documents, record_->epoch, working_directory_);
     std::erase_if(changes, [this](const files::OutputChange& change) {

@@ -51,10 +51,12 @@ bool CollectedFiles::is_restored_once(const OutputRecord& record) const {
          file->second.pack_epoch == get_pack_epoch(record);
 }
 
-bool CollectedFiles::has_other_file(const Path& path) const {
+bool CollectedFiles::has_other_file(const Path& path, std::int64_t min_time) const {
   const std::string file_path = disk_.resolve_path(fs::is_directory(path) ? path / ".zgroup" : path);
   const auto file = files_.find(file_path);
-  return disk_.exists(file_path) && (file == files_.end() || file->second.stamp != read_stamp(file_path));
+  const files::FileAttributes attributes = files::read_attributes(file_path);
+  return attributes.exists() && attributes.modification_time >= min_time &&
+         (file == files_.end() || file->second.stamp != read_stamp(file_path));
 }
 
 void CollectedFiles::visit_sources(

@@ -30,8 +30,8 @@ class CollectedFiles {
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
   /// Whether an earlier collection has added this version of `record.path` with `is_restored_once`.
   [[nodiscard]] bool is_restored_once(const storage::OutputRecord& record) const;
-  /// Whether `path` has a file or a store other than one that an earlier collection has left there.
-  [[nodiscard]] bool has_other_file(const Path& path) const;
+  /// Whether `path` has a file or a store from `min_time` or later, in nanoseconds, that no collection has left there.
+  [[nodiscard]] bool has_other_file(const Path& path, std::int64_t min_time) const;
   /// Applies the final `changes` of the program to the unchanged files that are not among the `restored_files` of this
   /// collection. A file that loses a name is kept in `backup_directory`.
   void apply_changes(std::span<const files::OutputChange> changes,

@@ -122,8 +122,11 @@ class LocalSource final : public CopySource {
   std::vector<std::string> read_final_changes() {
     std::vector<std::string> documents;
     for (const NodeId id : node_ids_) {
-      const Path path = get_node_directory(location_.run_directory, id) / files::final_changes_name;
-      if (disk_.exists(path)) documents.push_back(read_file(disk_, path));
+      const Path directory = get_node_directory(location_.run_directory, id);
+      for (const std::string& name : disk_.list_directory(directory)) {
+        if (name.starts_with(files::final_changes_name) && !Path(name).has_extension())
+          documents.push_back(read_file(disk_, directory / name));
+      }
     }
     return documents;
   }

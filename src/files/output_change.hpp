@@ -8,7 +8,7 @@
 namespace reprise::files {
 
 /// In the directory of the node whose program has ended as rank 0. It holds an `epoch`, its `changes`, and the
-/// working `directory`.
+/// working `directory`. Under `--output-location local` the name ends with `-EPOCH`, so that a branch replaces none.
 inline constexpr const char* final_changes_name = "changed-outputs";
 
 /// Under `--output-location local`, a node publishes its part of a store at the store's path with this and its id.

@@ -25,13 +25,14 @@ std::pair<OutputRecord*, std::string> find_record(const Versions& versions, cons
 }  // namespace
 
 std::vector<files::OutputChange> decode_final_changes(std::span<const std::string> documents, std::uint64_t min_epoch,
-                                                      const std::string& working_directory) {
+                                                      const std::string& working_directory, std::uint64_t max_epoch) {
   std::vector<files::OutputChange> changes;
   std::string directory;
   for (const std::string& bytes : documents) {
     const nlohmann::json document = decode_message_pack(bytes);
-    if (document.at("epoch").get<std::uint64_t>() < min_epoch) continue;
-    min_epoch = document.at("epoch");
+    const auto epoch = document.at("epoch").get<std::uint64_t>();
+    if (epoch < min_epoch || epoch > max_epoch) continue;
+    min_epoch = epoch;
     document.at("changes").get_to(changes);
     directory = document.value("directory", working_directory);
   }

@@ -62,6 +62,10 @@ bool has_equal_content(const Fingerprint& left, const Fingerprint& right) {
 
 std::vector<Resume> list_resumes(std::string_view bytes) { return decode_resumes(decode_document(bytes)); }
 
+std::int64_t decode_start_time(std::string_view bytes) {
+  return decode_document(bytes).value(start_time_key, std::int64_t{0});
+}
+
 bool has_used_outputs(std::string_view bytes) { return decode_document(bytes).contains(output_use_key); }
 
 InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,

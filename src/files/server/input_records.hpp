@@ -70,6 +70,8 @@ struct Resume {
 
 /// The resumes in the history of the checkpoint with the encoded records `bytes`, in their order.
 std::vector<Resume> list_resumes(std::string_view bytes);
+/// The time in nanoseconds at which the history of that checkpoint began, or 0.
+std::int64_t decode_start_time(std::string_view bytes);
 /// Whether the encoded records of a checkpoint follow a call of record_output_use().
 bool has_used_outputs(std::string_view bytes);
 

@@ -196,8 +196,9 @@ void OutputHistory::save_final_changes() const try {
                        .new_mode = change.new_mode,
                        .source_version = key.second});
   }
+  const std::string suffix = view_.get_options().are_outputs_local ? "-" + std::to_string(role_.epoch) : "";
   write_file_atomically(
-      get_system_disk(), Path(view_.get_options().backup_directory).parent_path() / final_changes_name,
+      get_system_disk(), Path(view_.get_options().backup_directory).parent_path() / (final_changes_name + suffix),
       encode_message_pack(
           {{"epoch", role_.epoch}, {"directory", view_.get_options().working_directory}, {"changes", changes}}),
       OpenMode::replace_private);
