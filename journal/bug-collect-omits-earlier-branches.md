@@ -20,6 +20,13 @@ nodes, later than the run's start. The record's own time is no bound, since a ta
 **A regression.** An extension that wrote and then removed a restart file got the first command's file back, since a removed output leaves the catalog. `collect` now reads the final changes of every command,
 which under `local` have a file for each epoch. A command that was killed has left none, so an output that only it has removed returns.
 
+**Two more regressions.** A chain of extensions kept three copies of each overwritten restart store, 83 MB after nine commands instead of 16. The first checkpoint of an epoch now rewrites the abandoned catalogs
+without the records that a later one replaces. And a history that two branches renamed from one path got the later branch's records under the earlier one's name, since the source of a rename is found by its path.
+Renamed histories of abandoned catalogs are now left out. They are whole on rank 0's machine, as before. Collecting them needs a `HistoryCollector` for each catalog, which was not built.
+
+**Open.** A branch that omits `--output-location local` drops those catalogs (`collect-branch-without-local-drops-outputs`). Keeping them does not suffice: its success releases all copies, and the agents that do so
+read no manifest. A refusal of that resume is the next thing to try.
+
 **Cost.** The copies of those outputs stay until `collect`. Outputs that earlier versions have abandoned have no such record.
 
-**Tests.** `collect-omits-finished-branch`, `collect-keeps-stale-branch-output` and `collect-restores-removed-outputs`.
+**Tests.** `collect-omits-finished-branch`, `collect-keeps-stale-branch-output`, `collect-extensions-accumulate-copies`, `collect-gives-history-of-other-branch` and `collect-restores-removed-outputs`.

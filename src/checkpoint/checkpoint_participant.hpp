@@ -46,6 +46,9 @@ class CheckpointParticipant {
   virtual void check_outputs(ReplicatedStore& store, std::uint64_t position, ManifestLocation& location) = 0;
   /// Node 0 only. Gives copies to such files. It may leave some to the next checkpoints, unless this node is leaving.
   virtual void replicate_outputs(ReplicatedStore& store, std::uint64_t position) = 0;
+  /// Node 0 only. Removes the records that no collection needs. `packs` has the segments, and `writer` stores new ones.
+  virtual void compact_catalogs(std::vector<AbandonedCatalog>& catalogs, const std::vector<BranchFork>& forks,
+                                ReplicatedStore& store, const PackTable& packs, PackWriter& writer) = 0;
   /// Node 0 only. Returns Manifest::output_segments for the checkpoint at `position`. `writer` stores the new segments.
   virtual std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store,
                                                    PackReplicator& replicator, PackWriter& writer) = 0;

@@ -266,6 +266,8 @@ bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_
   if (!is_final(id_.kind)) outputs_.replicate_outputs(store_, id_.position);
   PackWriter segment_writer(replicator_, id_.position);
   manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
+  if (!std::exchange(are_catalogs_compact_, true))
+    outputs_.compact_catalogs(abandoned_catalogs_, retention_.get_forks(), store_, inherited_packs_, segment_writer);
   insert_packs(inherited_packs_, segment_writer.finish_packs());
   manifest.abandoned_catalogs = abandoned_catalogs_;
   manifest.log = std::exchange(covered_log_blocks_, {});

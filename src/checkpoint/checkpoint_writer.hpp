@@ -96,6 +96,7 @@ class CheckpointWriter {
   std::set<PackId> recently_verified_ids_;  ///< The packs that the latest commit or repair has written or verified.
   std::set<PackId> unrepaired_ids_;         ///< The retained packs whose repair the latest commit has postponed.
   std::vector<AbandonedCatalog> abandoned_catalogs_;
+  bool are_catalogs_compact_ = false;
   const std::chrono::system_clock::time_point start_time_ = std::chrono::system_clock::now();
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "output/abandoned_catalogs.hpp"
 #include "output/final_changes.hpp"
 
 namespace reprise::cli {
@@ -18,15 +19,13 @@ void insert_paths(std::set<std::string>& paths, std::span<const OutputRecord> re
   }
 }
 
-bool is_abandoned(const OutputRecord& record, const storage::AbandonedCatalog& catalog,
-                  const std::vector<BranchFork>& forks) {
-  CheckpointId resumed_id;
-  resumed_id.origin_epoch = catalog.resumed_epoch;
-  resumed_id.position = catalog.resumed_position;
-  CheckpointId id;  // The first checkpoint that could have `record`.
-  id.origin_epoch = record.packs.empty() ? 0 : record.packs.front().id.epoch;
-  id.position = record.position + 1;
-  return !is_descendant(resumed_id, id, forks);
+/// The paths of the histories that the program has renamed or removed, and their new ones.
+std::set<std::string> list_changed_histories(std::span<const OutputRecord> records) {
+  std::set<std::string> paths;
+  for (const OutputRecord& record : records) {
+    if (record.history_change.position != 0) paths.insert({record.path, record.history_change.source_path});
+  }
+  return paths;
 }
 
 /// The paths from which the commands after that of `catalog` have removed an output.
@@ -53,8 +52,12 @@ std::vector<OutputRecord> list_abandoned_outputs(
     const std::size_t first_index = outputs.size();
     const std::set<std::string> changed_paths = list_later_changes(history, catalog);
     const auto min_time = history.start_time.value_or(static_cast<std::int64_t>(catalog.resume_time));
-    for (OutputRecord& record : read_catalog(catalog)) {
-      if (!is_abandoned(record, catalog, history.record.forks)) continue;
+    std::vector<OutputRecord> catalog_records = read_catalog(catalog);
+    // A HistoryCollector finds the source of a name by its path, where it would take the records of a later branch.
+    const std::set<std::string> changed_histories = list_changed_histories(catalog_records);
+    for (OutputRecord& record : catalog_records) {
+      if (!output::is_abandoned(record, catalog, history.record.forks) || changed_histories.contains(record.path))
+        continue;
       const auto is_replaced = [&](const std::string& path) {
         const Path target = get_system_disk().resolve_path(path);
         // The records of a history are compared with its store when they are appended.

@@ -1,6 +1,7 @@
 // A file goes from the StagingArea, once it is confirmed, to the OutputWriter's thread, which makes it durable. The
 // ReportRelay then tells node 0's OutputPublisher about it.
 #include "output/cluster_outputs.hpp"
+#include "output/abandoned_catalogs.hpp"
 
 #include <fmt/format.h>
 
@@ -212,6 +213,12 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void replicate_outputs(ReplicatedStore& store, std::uint64_t position) override {
     output_replicator_->replicate_outputs(store, position);
+  }
+
+  void compact_catalogs(std::vector<AbandonedCatalog>& catalogs, const std::vector<BranchFork>& forks,
+                        ReplicatedStore& store, const PackTable& packs, PackWriter& writer) override {
+    output::compact_catalogs(
+        catalogs, forks, [&](const Blob& blob) { return store.read_blob(packs, blob); }, writer);
   }
 
   std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store, PackReplicator& replicator,
