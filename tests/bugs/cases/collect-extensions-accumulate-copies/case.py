@@ -1,6 +1,7 @@
 """Bug: Under `local`, each extension keeps the copies of an output that it has overwritten (T6, T7).
 
-Trigger: no fault. A chain of extensions, each of which ends with a `save_fields` to one path. The control collects after each.
+Trigger: no fault. A chain of extensions, each of which ends with a `save_fields` to one path. The control collects
+after each.
 """
 
 from harness.processes import require

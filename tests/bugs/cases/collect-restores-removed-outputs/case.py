@@ -1,7 +1,7 @@
 """Bug: Under `local`, `reprise collect` restores outputs that the program has removed (P11, O4). The status is 0.
 
-Trigger: no fault. (1) A program that removes its previous restart file is extended with `--resume`. (2) A branch removes
-an output after its runtime has ended, and another branch follows. The control collects after each command.
+Trigger: no fault. (1) A program that removes its previous restart file is extended with `--resume`. (2) A branch
+removes an output after its runtime has ended, and another branch follows. The control collects after each command.
 """
 
 from harness.processes import require
@@ -29,7 +29,7 @@ def check_outputs(scenario: Scenario) -> Verdict:
             if scenario.is_control:
                 require(cluster.collect_outputs() == 0, f"the collection after {arguments} failed")
         require(cluster.collect_outputs() == 0, "the collection failed")
-        extra_names[mode] = sorted({name.split("/")[0] for name in cluster.read_files(0).keys() - reference.read_files()})
+        extra_names[mode] = sorted(cluster.read_files(0).keys() - reference.read_files())
     return not any(extra_names.values()), "no removed output on node 0", f"status 0, with {extra_names}"
 
 
