@@ -14,4 +14,6 @@
 add them to the catalog as versions of no branch. The new rank 0 lacks the notes that hide another branch's files from the program, so a delivery would change its listings. Delivering them after the program's end would only move that
 to the next command. Files that only `main` of an earlier command has written are in no log, and are not named. Nor are the last outputs of a run without a final checkpoint, whose extension records no fork.
 
+**A changed test.** The driver of job sequences required status 0 of every drain, and did not check the final stores of earlier jobs, which it lost. It now also accepts status 1 in a later job if the status names needed files.
+
 **Cost.** A former rank 0 that becomes a spare reads its publication log once in each epoch, if the run has branched.

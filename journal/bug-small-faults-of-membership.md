@@ -12,6 +12,9 @@
 
 **A resize to a host whose port is taken** does not wait: it is refused after five attempts, and the log has the cause.
 
+**A resize waits for the fast-forward of its new nodes,** which keeps the run from stalling. If `main` takes most of the time, they never catch up (`resizes-follower-never-catches-up`, expected to fail); the command had not returned after 80 s.
+No fix was built. That the lag does not shrink shows only after two whole fast-forwards, and a busy machine looks the same for a while, so a refusal would also hit valid resizes. A forced handover would stall the run for its whole age.
+
 ## The requeue after the loss of the batch host
 
 On a machine with a load of 60, launchers-sbatch-host-loss-not-requeued took 43.9 s from the crash to the end of the job, and 32.2 s after two changes; one run each.

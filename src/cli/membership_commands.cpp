@@ -95,7 +95,8 @@ void submit_request(const Path& run_directory, UserRequest request,
     if (clock.get_time() < report_time) continue;
     report_time += wait_report_interval;
     const std::string message = status.at("message");
-    fmt::print(stderr, "reprise: waiting for a checkpoint; the run is {}{}{}\n", status.at("state").get<std::string>(),
+    fmt::print(stderr, "reprise: waiting for a checkpoint{}; the run is {}{}{}\n",
+               request.active_count ? " that the new nodes have reached" : "", status.at("state").get<std::string>(),
                message.empty() ? "" : ": ", message);
   }
 }
