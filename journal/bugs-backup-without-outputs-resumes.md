@@ -20,3 +20,8 @@ the remedy, and the other one got a case without its outputs. One note for each 
 
 **What remains.** A backup that was taken before the output directory existed (restores-backup-without-output-directory-resumes). Its tree is a run directory beside the inputs, which is exactly what a user has who continues
 a run in a new case. The only directory that could have evidence is the case's own, whose time the copy of the run directory sets.
+
+## An earlier version in a later directory
+
+Case: restores-backup-has-stale-output. A backup that had copied a file before its directory resumed with that version, unless the program read it. A file whose time lies between the first and the last publication
+of its path, and whose hash differs from the checkpoint's, is now refused. A user's own file from that period is refused too, until `touch` or `--accept-changed-program`.

@@ -19,3 +19,18 @@ Cases: scripts-go-program-repeats, and admin-direct-system-calls-repeat, which s
 | Makes a harmless direct call otherwise | 3.1 µs instead of 0.2 |
 
 It would pass the case, miss the programs with threads, and kill some that work today. Avoiding that needs wrappers for every call that sets a mask or a handler, in each process of a run.
+
+**Calls that do reach the C library** (scripts-syscall-function-repeats). `syscall` was not wrapped, although libuv and older tools use it for `statx` and `renameat2`. It now passes the common path calls to their wrappers,
+and makes all others inline, since an allocator may call it before `dlsym` can work. A path below `/proc/self/cwd` or `/proc/self/fd/N` was taken for a system path, and is now relative to that directory.
+
+**A second attempt at inline calls.** A seccomp filter can test the address of the instruction, and threads inherit it, so it has neither gap of the dispatch. But it needs `no_new_privs`, which can be set only for programs that are
+known to need it. So the 596 dynamically linked programs of one `/usr/bin` were searched:
+
+| Search in the executable's code | Matches |
+| --- | --- |
+| The bytes of `syscall` | 100 |
+| With the number of a call that changes a path loaded in the 48 bytes before | 7, among them `perl`, `ssh` and `node` |
+| With that number loaded directly before | 1, a Go program |
+
+The second search would take set-user-ID programs away from every Perl script, and a stop on it would refuse them. The third depends on the compiler's order of instructions, and on the number being a constant there. It might
+pass the case, and would find nothing in a program that has one function for all its calls, as Go has. No exact test without privileges was found.

@@ -38,3 +38,5 @@ and Fortran's `INQUIRE` make that call too, so it would end the recovery of most
 Reporting each write of a fast-forward costs a request for each file and step, several times the repeat of a small step. Setting a fine time after each write makes the copy look as if the program had set its time, which the installation then keeps.
 The third was built: a process with visible times stores the clock and the inode of each write in a table in shared memory, and the view uses that as the file's visible time.
 It costs one `fstat` for each write of such a process, and no request. The table has 4,096 entries, and a file that loses its entry falls back to the time of its `open` or the real one.
+
+**`touch`** (times-touched-files-tie-in-recovery) now makes an entry in that table too. Stores to a mapping make no call, and keep their ties (times-mapped-files-tie-in-recovery, open).

@@ -103,7 +103,7 @@ enum class Operation : std::uint8_t {
   link,
   symlink,         ///< The second path is the link's content.
   declare_input,   ///< `flags` is 1 for accept_changed_input().
-  record_library,  ///< A process without a runtime has loaded it.
+  record_library,  ///< A process without a runtime has loaded it. With the `flags` 1, it may yet create one.
   traverse_tree,   ///< Refused unless the path is direct.
   /// `value` is the point count of an index launch, or 0. `flags` is the PathDeclaration::Kind.
   /// Returns the absolute path if it has a symbolic link of the program, which may change before the task runs.
@@ -190,7 +190,7 @@ enum class Operation : std::uint8_t {
   report_delivered_output,    ///< `flags` is 0 if no task has written the requested path.
   finish_output_service,      ///< Returns the result of find_final_outputs(), which the service then delivers.
   report_local_output,        ///< From any node. `value` is the position, `size` the hash. See PathHistories.
-  prepare_local_publication,  ///< From any node. The second path is the staged file. See PathHistories.
+  prepare_local_publication,  ///< From any node. The second path is the staged file, and `size` its hash or 0.
   take_staged_mode,           ///< From any node. Returns 1 if the finished task has set the mode of that staged file.
   find_output_time,           ///< From any node. See TaskOutputs::find_output_time().
   get_point_path,             ///< From any node. `value` is the position of a task. See TaskOutputs::get_point_path().

@@ -213,9 +213,11 @@ std::optional<std::string> finish_output_service() {
   return reply.value != 0 ? std::optional(reply.text) : std::nullopt;
 }
 
-void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {
-  if (has_server())
-    send_request({Operation::prepare_local_publication, {Scope::runtime}, {}, 0, position}, path, staging_path);
+void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                               bool is_file) {
+  if (!has_server()) return;
+  const std::uint64_t hash = is_file ? hash_output(staging_path) : 0;
+  send_request({Operation::prepare_local_publication, {Scope::runtime}, {}, 0, position, hash}, path, staging_path);
 }
 
 void prepare_output_directory(const std::string& path) {

@@ -55,7 +55,8 @@ std::uint64_t count_long_waits();
 /// For any thread. See PathHistories::confirm_local_output().
 void report_local_output(const std::string& path, std::uint64_t position, std::uint64_t hash);
 // See the Operations with these names.
-void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+void prepare_local_publication(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                               bool is_file);
 void prepare_output_directory(const std::string& path);
 bool take_staged_mode(const std::string& staging_path);
 /// See TaskOutputs::find_output_time().

@@ -155,7 +155,8 @@ void OutputWriter::publish_output(const StagedOutput& output, const OutputRecord
   exclusive_directory_ = directory;
   const auto rename_to = [&](const Path& target) {
     files::prepare_local_publication(target, output.staging_path,
-                                     output.point_count != 0 ? files::max_position : output.position);
+                                     output.point_count != 0 ? files::max_position : output.position,
+                                     !record.is_directory());
     rename_output(context_.disk, output.staging_path, target);
   };
   if (output.point_count != 0) {

@@ -225,10 +225,12 @@ int lchown(const char* path, uid_t user, gid_t group) noexcept {
 int utimensat(int directory, const char* path, const timespec times[2], int flags) noexcept {
   return call_on_file(Operation::change_attributes, {directory, path}, flags,
                       [&](int parent, const char* file, int file_flags) {
+                        prepare_time_change({parent, file}, file_flags, times);
                         return REPRISE_NEXT(utimensat)(parent, file, times, file_flags);
                       });
 }
 int utimes(const char* path, const timeval times[2]) noexcept {
+  if (times == nullptr) return utimensat(AT_FDCWD, path, nullptr, 0);
   return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utimes), REPRISE_NEXT(utimes), path, times);
 }
 int lutimes(const char* path, const timeval times[2]) noexcept {
@@ -236,6 +238,7 @@ int lutimes(const char* path, const timeval times[2]) noexcept {
                       path, times);
 }
 int utime(const char* path, const utimbuf* times) noexcept {
+  if (times == nullptr) return utimensat(AT_FDCWD, path, nullptr, 0);
   return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utime), REPRISE_NEXT(utime), path, times);
 }
 
@@ -279,6 +282,7 @@ int fchown(int descriptor, uid_t user, gid_t group) noexcept {
   return change_open_file(REPRISE_NEXT(fchown), descriptor, user, group);
 }
 int futimens(int descriptor, const timespec times[2]) noexcept {
+  prepare_time_change({descriptor}, AT_EMPTY_PATH, times);
   return change_open_file(REPRISE_NEXT(futimens), descriptor, times);
 }
 int futimes(int descriptor, const timeval times[2]) noexcept {

@@ -152,6 +152,21 @@ constinit const Counters zero_counters{};
   return address != -1 ? std::bit_cast<const Counters*>(address) : nullptr;
 }
 
+/// A path that continues below a directory of this process in /proc is relative to that directory.
+PathAt translate_process_path(PathAt target) {
+  const std::string_view path = target.path != nullptr ? target.path : "";
+  if (constexpr std::string_view prefix = "/proc/self/cwd/"; path.starts_with(prefix) && path.size() > prefix.size())
+    return path[prefix.size()] != '/' ? PathAt{AT_FDCWD, &path[prefix.size()]} : target;
+  for (const std::string_view prefix : {"/proc/self/fd/", "/dev/fd/"}) {
+    if (!path.starts_with(prefix)) continue;
+    char* end = nullptr;
+    const auto descriptor = static_cast<int>(std::strtol(target.path + prefix.size(), &end, 10));
+    if (end != target.path + prefix.size() && end[0] == '/' && end[1] != '/' && end[1] != '\0')
+      return {descriptor, end + 1};
+  }
+  return target;
+}
+
 bool needs_server(Operation operation, int flags, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
   if ((operation >= Operation::record_read && operation <= Operation::find_replacement) ||
@@ -316,6 +331,8 @@ ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint6
     : path_(target.path), second_path_(second_target.path) {
   outcome = Outcome::direct;
   text[0] = '\0';
+  if (operation != Operation::symlink) second_target = translate_process_path(second_target);
+  target = translate_process_path(target);
   if (!needs_server(operation, flags, target.path, second_target.path) || !is_intercepting()) return;
   is_task_creation_ =
       (operation == Operation::make_directory || (operation == Operation::open && (flags & O_CREAT) != 0)) &&

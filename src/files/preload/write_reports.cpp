@@ -49,6 +49,11 @@ std::int64_t read_clock(clockid_t clock) {
   return time.tv_sec * nanoseconds_per_second + time.tv_nsec;
 }
 
+bool needs_write_times() {
+  return get_counters().needs_write_times && get_counters().write_access_count != 0 &&
+         describe_caller().scope == Scope::program;
+}
+
 /// A fast-forward omits the tasks between two writes, which then fall into one tick of the file system's clock.
 void record_write_time(std::uint64_t inode) {
   WriteTime& entry = const_cast<Counters&>(get_counters()).write_times[inode % change_index_count];
@@ -60,8 +65,7 @@ void record_write_time(std::uint64_t inode) {
 void prepare_change(int descriptor, bool is_write) {
   const std::uint64_t position = find_write_position();
   const bool may_reach_child = descriptor > STDERR_FILENO && may_send_to_child();
-  const bool needs_time = is_write && get_counters().needs_write_times && get_counters().write_access_count != 0 &&
-                          describe_caller().scope == Scope::program;
+  const bool needs_time = is_write && needs_write_times();
   struct stat status {};
   if ((position == 0 && !may_reach_child && !needs_time) || syscall(SYS_fstat, descriptor, &status) != 0) return;
   if (needs_time && S_ISREG(status.st_mode)) record_write_time(status.st_ino);
@@ -92,6 +96,15 @@ void prepare_write(int descriptor) {
 void prepare_attribute_change(int descriptor) {
   const int previous_error = errno;
   prepare_change(descriptor, false);
+  errno = previous_error;
+}
+
+void prepare_time_change(PathAt target, int flags, const timespec* times) {
+  if ((times != nullptr && times[1].tv_nsec != UTIME_NOW) || !needs_write_times()) return;
+  const int previous_error = errno;
+  struct stat status {};
+  if (syscall(SYS_newfstatat, target.directory, target.path, &status, flags) == 0 && S_ISREG(status.st_mode))
+    record_write_time(status.st_ino);
   errno = previous_error;
 }
 

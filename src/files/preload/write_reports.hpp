@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdio>
+#include <ctime>
+
+#include "files/preload/server_calls.hpp"
 
 #include "files/preload/server_calls.hpp"
 
@@ -10,6 +13,8 @@ namespace reprise::files {
 /// Call this before the content or the length of a file changes.
 void prepare_write(int descriptor);
 void prepare_attribute_change(int descriptor);
+/// Precedes a call of utimensat() with these arguments. The present time is ordered like that of a write.
+void prepare_time_change(PathAt target, int flags, const timespec* times);
 /// Call this before `size` bytes are added to `stream`, or with 0 before it is flushed.
 void prepare_stream_write(FILE* stream, std::uint64_t size);
 /// Call this before data are sent to the pipe or socket `descriptor`, or with -1 before a signal to another process.

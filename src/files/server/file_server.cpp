@@ -493,10 +493,21 @@ void FileServer::check_task_context(const Request& request) const {
   }
 }
 
+void FileServer::record_early_libraries() {
+  for (; !early_libraries_.empty(); early_libraries_.erase(early_libraries_.begin())) {
+    const auto& [path, pids] = *early_libraries_.begin();
+    try {
+      if (pids.size() > pids.count(view_.get_issuing_pid())) calls_.record_library(path, {{.position = 0}});
+    } catch (const std::system_error&) {  // The script has removed it.
+    }
+  }
+}
+
 FileReply FileServer::handle_request(Request request) {
   apply_next_role();
   Caller& caller = request.caller;
   if (caller.can_wait) view_.set_issuing_pid(request.pid);
+  if (view_.get_issuing_pid() != 0) record_early_libraries();
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
   update_position(caller);
   check_task_context(request);
@@ -827,6 +838,7 @@ FileReply FileServer::handle_output_request(const Request& request) {
       if (!options_.are_outputs_local) return {};
       editor_.get_local_rights().prepare_publication(request.paths[0], request.paths[1]);
       prepare_local_publication(view_, request.paths[0], request.paths[1], request.value);
+      view_.get_histories().record_local_hash(request.paths[0], request.size);
       return {};
     case Operation::take_staged_mode:
       return {.value = calls_.take_staged_mode(get_absolute_path(request, 0)) ? 1U : 0U};
@@ -920,7 +932,9 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::symlink:
       return calls_.make_symlink(path, request.paths[1], access);
     case Operation::record_library:
-      return calls_.record_library(path, access);
+      if (flags == 0 || view_.get_issuing_pid() != 0) return calls_.record_library(path, access);
+      early_libraries_[path].insert(request.pid);
+      return {};
     case Operation::traverse_tree:
       return calls_.traverse_tree(path, access);
     case Operation::declare_input:

@@ -80,6 +80,8 @@ class FileServer {
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   /// Throws Error if Counters::has_unserved_program is set.
   void check_unserved_program() const;
+  /// Call this once the process with the runtime is known. The libraries of all other ones are inputs.
+  void record_early_libraries();
   [[nodiscard]] std::vector<OpenFile> list_program_files() const;
   /// See LaterChanges.
   void publish_evidence(std::uint64_t position);
@@ -162,6 +164,7 @@ class FileServer {
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   LaterChanges& later_changes_ = view_.get_later_changes();
+  std::map<std::string, std::set<pid_t>> early_libraries_;  ///< Each with the processes that have started with it.
   RepeatedEpochs repeated_epochs_{view_};
   BaseDirectory base_directory_{view_};
   FileChannels channels_;

@@ -15,6 +15,7 @@ namespace reprise::files {
 namespace {
 
 constexpr const char* local_directory_note_kind = "local-directory";
+constexpr const char* local_hash_note_kind = "local-hash";
 
 /// Under `local`, other outputs arrive in a store at any time, so all directories have the time 0.
 std::optional<std::int64_t> read_identifying_time(const PathHistory& history, const std::string& path) {
@@ -142,9 +143,19 @@ bool PathHistories::is_of_other_branch(const std::string& path) {
   const Publication* last = history.creation_position ? history.find_hashed_publication() : nullptr;
   const std::optional<std::int64_t> time = read_identifying_time(history, path);
   if (last == nullptr || !time || !is_foreign(*last)) return false;
-  const auto [hash, is_new] = touched_hashes_.try_emplace({path, *time});
+  return hash_touched_file(path, *time) == last->hash;
+}
+
+std::uint64_t PathHistories::hash_touched_file(const std::string& path, std::int64_t time) {
+  const auto [hash, is_new] = touched_hashes_.try_emplace({path, time});
   if (is_new) hash->second = hash_output(path);
-  return hash->second == last->hash;
+  return hash->second;
+}
+
+void PathHistories::record_local_hash(const std::string& path, std::uint64_t hash) {
+  const std::string name = view_.get_note_name(local_hash_note_kind, path);
+  unlink(view_.get_journal().get_note_path(name).c_str());
+  if (hash != 0) view_.get_journal().try_write_note(name, hash);
 }
 
 bool PathHistories::is_after_checkpoint(const std::string& path) {
@@ -159,7 +170,13 @@ bool PathHistories::is_after_checkpoint(const std::string& path) {
 std::optional<std::uint64_t> PathHistories::find_local_creation(const std::string& path) {
   const PathHistory history = read_history(path);
   const auto time = history.is_local_creation ? read_identifying_time(history, path) : std::nullopt;
-  return time && history.find_publication(*time, true) != nullptr ? history.creation_position : std::nullopt;
+  if (!time) return std::nullopt;
+  if (history.find_publication(*time, true) != nullptr) return history.creation_position;
+  // See is_of_other_branch().
+  const std::optional<std::uint64_t> hash =
+      view_.get_journal().read_note(view_.get_note_name(local_hash_note_kind, path));
+  return hash && view_.get_role().epoch > 1 && hash == hash_touched_file(path, *time) ? history.creation_position
+                                                                                      : std::nullopt;
 }
 
 bool PathHistories::is_in_local_directory(const std::string& path) {

@@ -47,8 +47,12 @@ class PathHistories {
   /// Whether the real `path` is known to differ from the output of the last of `launches`, as in a backup of a running
   /// case or after a copy of the run directory has run. Throws RetryRequest while the file is being hashed.
   bool has_other_content(const std::string& path, const OutputLaunches& launches);
+  /// The next local publication at `path` has `hash` from hash_output(), unless that is 0.
+  void record_local_hash(const std::string& path, std::uint64_t hash);
 
  private:
+  /// Of a file whose modification time `time` is that of no publication.
+  std::uint64_t hash_touched_file(const std::string& path, std::int64_t time);
   /// A symbolic link whose text is the history, so that a change is atomic and needs no data block.
   Path get_link(const std::string& path);
   PathHistory read_history(const std::string& path);

@@ -103,9 +103,10 @@ std::optional<std::int64_t> read_birth_time(const std::string& path) {
 struct DirectoryEvidence {
   std::optional<std::int64_t> time;
   std::optional<std::string> omitted_path;
-  bool has_earlier_entry = false;  ///< Otherwise it may be an unrelated directory with the same path.
-  bool has_later_entry = false;    ///< Then a program such as `cp -a` has set the time.
-  bool has_first_time = false;     ///< Then it is a copy of the run's directory from before its first output.
+  std::optional<std::string> stale_path;  ///< An output that has an earlier version than the checkpoint's.
+  bool has_earlier_entry = false;         ///< Otherwise it may be an unrelated directory with the same path.
+  bool has_later_entry = false;           ///< Then a program such as `cp -a` has set the time.
+  bool has_first_time = false;            ///< Then it is a copy of the run's directory from before its first output.
   bool has_output = false;
   bool has_recorded_time = false;      ///< Of some output. A copy by `cp -r` has none.
   std::vector<Record> final_versions;  ///< Those of the checkpoint that nothing has replaced or removed since.
@@ -122,6 +123,12 @@ struct DirectoryEvidence {
       has_recorded_time |=
           is_present && read_modification_time(path) <= last.header.modification_time + fine_time_error;
       if (version == &last) final_versions.push_back(last);
+      // Only the run has written a file with a time between its first version and this one.
+      if (const std::int64_t real_time = is_present && version == &last ? read_modification_time(path) : 0;
+          records[0].header.modification_time != 0 && !is_earlier(real_time, records[0].header.modification_time) &&
+          is_earlier(real_time, last.header.modification_time) && last.header.hash != 0 &&
+          hash_output(path) != last.header.hash)
+        stale_path = last.path;
     }
     if (!time) return;
     (is_earlier(*time, records[0].header.time) ? has_later_entry : has_earlier_entry) |= is_present;
@@ -196,6 +203,7 @@ std::optional<std::string> find_omitted_output(const VersionJournal& journal, co
     whole_case.has_recorded_time |= entry->second.has_recorded_time;
   });
   for (const auto& [path, directory] : directories) {
+    if (directory.stale_path) return directory.stale_path;
     // A directory without outputs belongs to the copy of a case if another one there has some.
     const DirectoryEvidence& evidence =
         directory.has_output || !is_within(path, working_directory) ? directory : whole_case;

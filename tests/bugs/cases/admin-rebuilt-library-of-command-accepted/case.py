@@ -3,6 +3,7 @@ K19).
 
 Trigger: no fault. The script writes a table with a preprocessor, and the model's tasks add its value in each step.
 Between the stop and the resume, the preprocessor's shared library is rebuilt. The control keeps it.
+A second command ends through `_exit`, without its destructors.
 Cause: of a child process, only the executable is an input. The fast-forward regenerates the table with other content.
 """
 
@@ -14,14 +15,14 @@ from harness.scenario import PYTHON, Scenario, run_scenario
 from harness.verdict import Verdict
 
 
-def check_resume(scenario: Scenario) -> Verdict:
+def describe_failure(scenario: Scenario, ending: str) -> str:
     def build_library(rate: int) -> str:
         options = ["-shared", "-fPIC", f"-DRATE={rate}"]
         return scenario.build_program("rate.c", *options, output="librate.so", is_linked_with_reprise=False)
 
     tool = scenario.build_program("print_rate.c", build_library(1), is_linked_with_reprise=False)
-    command = ["bash", "-c", f"{tool} > rate.txt && {PYTHON} {scenario.copy_source('model.py')}"]
-    directory = scenario.create_directory("case")
+    command = ["bash", "-c", f"{tool} {ending} > rate.txt; {PYTHON} {scenario.copy_source('model.py')}"]
+    directory = scenario.create_directory(f"case-{ending}")
     launcher = scenario.start_run("--nodes 2 --workers 1", command, directory)
     scenario.wait_for_checkpoint(directory / "run")
     launcher.send_signal(signal.SIGTERM)
@@ -31,11 +32,12 @@ def check_resume(scenario: Scenario) -> Verdict:
         build_library(2)
     resumed = scenario.complete_run("--nodes 2 --workers 1 --resume", command, directory, 60)
     is_refused = not scenario.is_control and resumed.status == 1
-    return (
-        is_refused or resumed.result == (0, "total 1000.0\n"),
-        "total 1000.0, or a refusal",
-        resumed.describe_result(),
-    )
+    return "" if is_refused or resumed.result == (0, "total 1000.0\n") else f"{ending}: {resumed.describe_result()}"
 
 
-run_scenario(check_resume)
+def check_resumes(scenario: Scenario) -> Verdict:
+    failures = [describe_failure(scenario, ending) for ending in ("exit", "_exit")]
+    return not any(failures), "total 1000.0, or a refusal", failures
+
+
+run_scenario(check_resumes)
