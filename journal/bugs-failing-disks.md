@@ -204,3 +204,6 @@ On a file system that all nodes share, excluding nodes may not help, so the fift
 **Open.** stress-transient-full-disk has one node, whose fast-forward needs 200 MiB of 150. No other node can take over. Waiting for space was not built: a batch job would hold its
 allocation, where the stop names the file and can be resumed.
 Sharing blocks with the real file would not help either: the two copies exist at once, and the older one differs from it.
+
+No fix within the space exists. At the second `open`, `main` may read the first version, writes the second, and the real file has the last, all with unrelated contents. The first two exist in the
+sequential run too. So only the deletion of the real file would make room, before the fast-forward has shown that it reaches the checkpoint and regenerates that file. A refusal would then lose it.

@@ -15,3 +15,7 @@ Case: limits-gzip-refuses-renamed-output. A known issue.
 **Cost.** Those copies, at the end of a successful run.
 
 **What remains.** The other files keep their link (limits-gzip-refuses-large-renamed-file).
+
+**Why no fix exists.** `gzip` deletes the visible file. A branch from before the rename must still find that content, so the run directory needs either a second link or its own blocks.
+The first is this bug, and the second doubles the space, except on a file system that shares blocks. Linking the file again at a resume works only while it is unchanged: after `gzip`, a branch
+that is exact today would stop, which is worse than a refusal that `-f` overrides.

@@ -310,7 +310,7 @@ The modification time is not kept. A model tester of the part `replicas` found t
 | Open case | Cause |
 | --- | --- |
 | replicas-takeover-store-listing-incomplete | The removal cancels the stop, whatever the program has done with the incomplete listing. An exact answer needs the names of the members in the catalog |
-| replicas-takeover-rmtree-refuses-store | `shutil.rmtree` opens the store without `O_DIRECTORY`, which counts as a read |
+| replicas-takeover-rmtree-refuses-store | `shutil.rmtree` opens the store without `O_DIRECTORY`, which counts as a read. Since [an extension copies earlier outputs](bug-outputs-without-copies.md), the case passed 13 of 13 times. The stop remains for a takeover before those copies exist, when no surviving disk has the names of the members |
 
 ## A takeover lost an input that the program had renamed
 
