@@ -172,11 +172,12 @@ class Collector {
       creation_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
     if (machines_[0].has_rank_zero && are_outputs_local_ && is_final(record_->id.kind))
       rank_zero_notes_ = std::make_unique<CreationNotes>(location_, run_id_, working_directory_);
-    // After a release, `files` lacks outputs that still have their paths.
-    if (creation_notes_ && are_outputs_local_ && is_final(record_->id.kind) && released_.epoch == 0)
-      remove_own_outputs(files);
-    for (auto* records : {&stores, &files})
-      std::erase_if(*records, std::bind_front(&CollectedFiles::is_restored_once, &collected));
+    if (creation_notes_ && are_outputs_local_ && is_final(record_->id.kind)) remove_own_outputs(files);
+    // A machine that has lost rank 0 since has moved the files that the program had changed to its backups.
+    if (machines_[0].has_rank_zero) {
+      for (auto* records : {&stores, &files})
+        std::erase_if(*records, std::bind_front(&CollectedFiles::is_restored_once, &collected));
+    }
     const std::vector<std::string> new_directories = list_missing_directories(stores, files);
     std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
@@ -199,8 +200,11 @@ class Collector {
     for (const OutputRecord& record : restored_files) restored_paths.insert(disk_.resolve_path(record.path));
     for (const files::OutputChange& change : read_final_changes(machines_)) {
       if (change.new_mode != 0 || restored_paths.contains(change.path) ||
-          files::read_attributes(change.path).kind != files::FileKind::regular ||
-          !creation_notes_->has_output(change.path))
+          files::read_attributes(change.path).kind != files::FileKind::regular)
+        continue;
+      // After a release, `restored_files` lacks outputs that still have their paths.
+      if (!(released_.epoch == 0 && creation_notes_->has_output(change.path)) &&
+          !(change.is_removal && creation_notes_->has_output_before(change.path, change.position)))
         continue;
       output::back_up_output(disk_, change.path, get_backup_directory());
       disk_.remove(change.path);

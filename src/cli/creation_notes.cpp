@@ -48,6 +48,12 @@ void CreationNotes::set_output_time(const Path& path, const storage::OutputRecor
   output::set_recorded_time(record, path);
 }
 
+bool CreationNotes::has_output_before(const Path& path, std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
+  return has_journal_ && view_.get_histories().is_in_local_directory(path) &&
+         view_.get_histories().find_task_position(path).value_or(position) < position;
+}
+
 bool CreationNotes::has_output(const Path& path) {
   const std::scoped_lock lock(mutex_);
   return has_journal_ && view_.get_histories().is_in_local_directory(path) &&

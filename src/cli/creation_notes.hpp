@@ -26,6 +26,8 @@ class CreationNotes {
   /// Whether the real `path` is an output that the run or an earlier collection has put on this machine, in a
   /// directory that it does not share.
   bool has_output(const Path& path);
+  /// Whether `path` is a local output of a task before `position`, even if that has replaced a file of the user.
+  [[nodiscard]] bool has_output_before(const Path& path, std::uint64_t position);
   /// Whether rank 0 has used this machine's journal, and so its working directory, in `epoch` or later.
   [[nodiscard]] bool has_writer_since(std::uint64_t epoch) const {
     return has_journal_ && view_.get_journal().read_last_epoch() >= epoch;

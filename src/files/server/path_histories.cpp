@@ -158,13 +158,16 @@ void PathHistories::record_local_hash(const std::string& path, std::uint64_t has
   if (hash != 0) view_.get_journal().try_write_note(name, hash);
 }
 
-bool PathHistories::is_after_checkpoint(const std::string& path) {
+std::optional<std::uint64_t> PathHistories::find_task_position(const std::string& path) {
   const PathHistory history = read_history(path);
   const std::optional<std::int64_t> time = read_identifying_time(history, path);
   const Publication* publication = time ? history.find_publication(*time, true) : nullptr;
-  return (publication != nullptr && publication->position != max_position &&
-          publication->position >= view_.get_role().start_position) ||
-         is_of_other_branch(path);
+  if (publication == nullptr || publication->position == max_position) return std::nullopt;
+  return publication->position;
+}
+
+bool PathHistories::is_after_checkpoint(const std::string& path) {
+  return find_task_position(path) >= view_.get_role().start_position || is_of_other_branch(path);
 }
 
 std::optional<std::uint64_t> PathHistories::find_local_creation(const std::string& path) {

@@ -36,6 +36,8 @@ class PathHistories {
   bool has_program_file(const std::string& path);
   /// Whether rank 0 has created the real `path` outside the history of this epoch's checkpoint.
   bool is_of_other_branch(const std::string& path);
+  /// The position of the task that has written the real `path`, if the run has published that here.
+  std::optional<std::uint64_t> find_task_position(const std::string& path);
   /// Whether the real `path` is the output of a task that follows this epoch's checkpoint, or of another branch.
   bool is_after_checkpoint(const std::string& path);
   /// The position of the first task, if the real `path` was created under `local`.
