@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include "files/server/publication_log.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -60,6 +61,7 @@ void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
   view.get_journal().try_write_note(note_name, getpid());
   if (view.get_journal().read_note(note_name) != static_cast<std::uint64_t>(getpid())) return;
   const std::int64_t success_time = view.get_journal().read_last_success_time();
+  remove_publication_log(view.get_journal());
   for (const auto& [path, versions] : view.get_journal().get_versions()) {
     // The final writer may share any other directory.
     if (!is_within(path, view.get_options().working_directory) || read_attributes(path).kind != FileKind::regular ||

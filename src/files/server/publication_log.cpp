@@ -186,6 +186,10 @@ void PublicationLog::append_records(const std::string& bytes) {
   expected_size_ = compacted_size_ = records.size();
 }
 
+void remove_publication_log(const VersionJournal& journal) {
+  unlink((journal.find_output_directory().parent_path() / log_name).c_str());
+}
+
 std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
                                                CheckpointKey checkpoint) {
   const Path log_path = journal.find_output_directory().parent_path() / log_name;

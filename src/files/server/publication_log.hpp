@@ -45,6 +45,9 @@ class PublicationLog {
   std::uint64_t compacted_size_ = 0;
 };
 
+/// For a machine that has lost rank 0. Its directories lack outputs without being a copy.
+void remove_publication_log(const VersionJournal& journal);
+
 /// Returns an output of `checkpoint`, or a directory with one, that is missing or has an earlier version because the
 /// directory above it is a copy from before its publication, or one without times.
 std::optional<std::string> find_omitted_output(const VersionJournal& journal, const std::string& working_directory,
