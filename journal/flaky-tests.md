@@ -134,3 +134,17 @@ These times are single runs under differing loads.
 **Tests that assume a fast run.** The first automatic checkpoint comes after 0.95 s. We ran most tests on a build with 20 ms instead, and 7 of about 2,800 failed.
 Four of `HistoryTest` list all checkpoints, so that suite now has no automatic ones. The other three extend a run of `coastal`, and met the open bug
 backups-final-outputs-drop-requested-checkpoint. They are unchanged, since that takes several checkpoints after the last step.
+
+## The hangs of `Promises.HoldOutsideTasks...`
+
+`OnSeparateDisks` and `WithFormerCoordinators` had each seemed to hang once under heavy load, and had left no log.
+
+| Experiment | Result |
+| --- | --- |
+| Six at a time on 2 cores, at a load of 110 | `WithFormerCoordinators` failed 3 of 3 times after 255 s, and `OnSeparateDisks` needed 143 to 174 s. Both had a checkpoint every few seconds, at 15 to 70 tasks/s |
+| 76 shorter runs, with pauses of 0.2 to 2.5 s of whole machines or some of their processes, and a watchdog of 60 s without a checkpoint | No stall. Once a node that was paused at the end exited with 143, as the manual says |
+| Delivery threads at normal priority | 40 and 47 s instead of 43 and 47 s. Those threads wait 20 ms for each slice, but are not the cause |
+
+So the only failure that recurred is no hang. The test needs 35 s of CPU, two thirds of it in the kernel and with a flat profile, and has 180 s in all for its last phase. It fails with less than a sixth of a core.
+Whether the two original failures were this one is unknown. The limit is unchanged. After a timeout, these tests and drive_faults.py now print each status, the load and the stacks, which tell the two apart.
+The older stalls of `Promises.HoldWithMigration*` and of the `operator-old-disk` cases were not reproduced or explained.

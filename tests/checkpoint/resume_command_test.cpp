@@ -137,12 +137,21 @@ TEST_F(ResumeCommandTest, LargeCheckpointsAddLittleMemory) {
                             cell_count};
     const RunResult reference = run_reprise(concatenate({"--nodes", "2", "--workers", "1"}, placement), program);
     const std::uint64_t reference_bytes = reference.report.at("peak_rss_bytes");
+    std::uint64_t moved_bytes = 0;
     for (const Arguments& options : {get_options(2), get_options(2, {"--resume"})}) {
       const RunResult result =
           run_reprise(concatenate(options, placement), concatenate(program, {"--checkpoint-every", "4"}));
       EXPECT_EQ(result.parse_summary().at("checksum"), reference.parse_summary().at("checksum"));
       EXPECT_GT(get_acknowledged_position(), 0);
       EXPECT_LT(result.report.at("peak_rss_bytes"), reference_bytes + max_added_bytes);
+    }
+    // With the default placement, a node may also need the bytes that have moved to it, and their frames.
+    fs::remove_all(directory / "run");
+    for (const Arguments& options : {get_options(2), get_options(2, {"--resume"})}) {
+      const RunResult result = run_reprise(options, concatenate(program, {"--checkpoint-every", "4"}));
+      EXPECT_EQ(result.parse_summary().at("checksum"), reference.parse_summary().at("checksum"));
+      moved_bytes += result.report.at("migrations").at("bytes").get<std::uint64_t>();
+      EXPECT_LT(result.report.at("peak_rss_bytes"), reference_bytes + max_added_bytes + 2 * moved_bytes);
     }
   }
 }

@@ -43,12 +43,17 @@ class Explain : public ::testing::Test {
   std::filesystem::path run_directory = directory / "run";
 };
 
-TEST_F(Explain, NamesTheDumpOfCoastalWithoutAHint) {
-  // Each migration adds rows of mismatches, which could displace the dump's.
-  const RunResult run = run_reprise(create_options({"--nodes", "3", "--placement", "static"}),
-                                    {get_program_path("coastal"), "--steps", "600"});
+class ExplainWithPlacement : public Explain, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsStatic, ExplainWithPlacement, ::testing::Bool());
+
+TEST_P(ExplainWithPlacement, NamesTheDumpOfCoastalWithoutAHint) {
+  const bool is_static = GetParam();
+  const Arguments options = is_static ? Arguments{"--nodes", "3", "--placement", "static"} : Arguments{"--nodes", "3"};
+  const RunResult run = run_reprise(create_options(options), {get_program_path("coastal"), "--steps", "600"});
   ASSERT_EQ(run.exit_status, 0) << run;
-  const CommandResult result = run_explain();
+  // Each migration adds mismatches that cost more than the dump's, and so precede it.
+  const bool has_migrated = run.report.at("migrations").at("count") != 0;
+  const CommandResult result = run_explain(has_migrated ? Arguments{"--rows", "1000"} : Arguments{});
   ASSERT_EQ(result.exit_status, 0) << result;
   const std::string& text = result.standard_output;
   const std::string dump_line =

@@ -122,7 +122,8 @@ Json CheckedRun::wait_for_next_checkpoint(const Json& previous_status) {
   });
 }
 
-void CheckedRun::check_result(const std::string& standard_output, const Json& report) const {
+void CheckedRun::check_result(const std::string& standard_output, const Json& report,
+                              const std::vector<std::string>& killed_outputs) const {
   const RunResult expected = reference_run_->wait();
   ASSERT_EQ(expected.exit_status, 0) << expected;
   // The lines of several machines have no common order. Each line of the workloads is unique.
@@ -132,10 +133,12 @@ void CheckedRun::check_result(const std::string& standard_output, const Json& re
   std::ranges::set_symmetric_difference(std::multiset(lines.begin(), lines.end()),
                                         std::multiset(expected_lines.begin(), expected_lines.end()),
                                         std::inserter(differing_lines, differing_lines.end()));
-  if (may_repeat_lines_) {
-    std::erase_if(differing_lines, [&](const std::string& line) {
-      return std::ranges::count(lines, line) == 2 && std::ranges::count(expected_lines, line) == 1;
-    });
+  for (const std::string& output : may_repeat_lines_ ? killed_outputs : std::vector<std::string>()) {
+    // A line of a killed agent is not missing, so it differs only if it is repeated.
+    for (auto last_lines = normalize_output(output); !last_lines.empty(); last_lines.pop_back()) {
+      if (std::ranges::count(expected_lines, last_lines.back()) == 0 || !differing_lines.extract(last_lines.back()))
+        break;
+    }
   }
   EXPECT_EQ(differing_lines, std::multiset<std::string>{}) << "these lines are missing or repeated";
 
@@ -273,7 +276,7 @@ bool MachineRun::wait_for_message(int node, std::string_view message) const {
 void MachineRun::kill_node(int node) {
   const std::vector<pid_t> children = list_children(nodes_[node]->get_pid());
   signal_node(node, SIGKILL);
-  wait_for_node(node);
+  killed_outputs_.push_back(wait_for_result(node).standard_output);
   wait_until([&] { return std::ranges::none_of(children, is_alive); });
 }
 
@@ -291,7 +294,7 @@ Json MachineRun::finish() {
     report = Json::parse(read_file(get_path("report-" + std::to_string(node))));
   }
   SCOPED_TRACE(logs);
-  check_result(output, report);
+  check_result(output, report, killed_outputs_);
   return report.at("recoveries");
 }
 

@@ -31,7 +31,7 @@ class CheckedRun {
   Json wait_for_recovery(const Json& previous_status, int active_count);
   /// Waits until a checkpoint is acknowledged after the one of `previous_status`.
   Json wait_for_next_checkpoint(const Json& previous_status);
-  /// Under `reprise node`, the successor of a killed coordinator may print its last lines a second time.
+  /// Under `reprise node`, the successor of a killed coordinator may print that one's last lines a second time.
   void permit_repeated_lines() { may_repeat_lines_ = true; }
   void expect_no_etcd_files(int node) const;
 
@@ -40,7 +40,9 @@ class CheckedRun {
   /// Options that make checkpoints frequent and failure detection quick. Concurrent tests share the cores.
   [[nodiscard]] Arguments get_common_options() const;
   /// Expects the sequential output and files, and that no restart went back before an observed acknowledgement.
-  void check_result(const std::string& standard_output, const Json& report) const;
+  /// `killed_outputs` has the part of `standard_output` of each killed agent.
+  void check_result(const std::string& standard_output, const Json& report,
+                    const std::vector<std::string>& killed_outputs = {}) const;
   void record_status(const Json& status);
 
  private:
@@ -109,6 +111,7 @@ class MachineRun : public CheckedRun {
   std::string host_list_;
   std::vector<Arguments> wrappers_;
   std::vector<std::unique_ptr<BackgroundCommand>> nodes_;
+  std::vector<std::string> killed_outputs_;
   std::string earlier_output_;
 };
 

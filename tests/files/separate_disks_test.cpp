@@ -116,6 +116,16 @@ TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramHasRemoved
   EXPECT_EQ(run_shell("cat [12]/first [12]/second [12]/third [12]/*/log"), "new\nnew\nnew\nnew\nnew\n");
 }
 
+// An open bug, which the README lists. The run should succeed, with one line in each file.
+TEST_F(SeparateDisksTest, OpenBugATakeoverStopsAtAFileOfTheLostMachineThatTheProgramRemovesFirst) {
+  run_shell("mkdir 0/out 1/logs 2/logs 0/logs; echo old | tee 0/first 0/second 0/third 0/out/log > 0/logs/log");
+  const CommandResult result = run_and_lose_coordinator(
+      {"checkpoint:", gate,
+       "sh:rm -rf first out; mkdir out; test ! -e second || rm second; : > third; find logs -type f -delete; "
+       "for path in first second third out/log logs/log; do echo new >> $path; done"});
+  expect_failure(result, "the program may continue first, which had 4 bytes");
+}
+
 TEST_F(SeparateDisksTest, ATakeoverRefusesToStartALogOfTheLostMachineAfterALookUp) {
   run_shell("echo old > 0/log");
   expect_failure(

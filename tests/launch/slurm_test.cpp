@@ -141,7 +141,7 @@ TEST_F(Slurm, TheScriptSavesAndResumesAfterPreemption) {
 }
 
 TEST_F(Slurm, TheScriptStartsOverIfThereIsNoCheckpoint) {
-  submit_job({"--checkpoint-interval=0"}, {"2000"});
+  submit_job({"--checkpoint-interval=3600"}, {"2000"});
   kill_agents("wave1");  // The batch host: this includes the launcher.
   run_command({"scontrol", "requeue", "1"});
   wait_for_job_state({"PENDING"});

@@ -66,6 +66,7 @@ add_custom_target(promise_campaign
                   COMMAND ${drive_faults} --mode machines --nodes 8 --spares 1 --rounds 5 --seed 2 --loop-state
                   COMMAND ${drive_faults} --mode machines --nodes 5 --rounds 5 --seed 3 --workers 3
                   COMMAND ${drive_faults} --mode launcher --nodes 8 --rounds 5 --seed 4
+                  COMMAND ${drive_grid_faults} shared --nodes 3 --seed 5 --random-demotions
                   COMMAND ${drive_grid_faults} local --nodes 8 --rounds 5 --seed 8 --loop-state
                   COMMAND ${drive_grid_faults} auto --nodes 7 --spares 2 --rounds 5 --seed 10 --large-field
                   DEPENDS promise_recorder reprise_cli USES_TERMINAL)

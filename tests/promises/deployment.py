@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
@@ -62,6 +63,17 @@ def send_signal(pids: list[int], signal_number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+
+
+def print_processes() -> None:
+    """For a timeout. Prints the processes, and with gdb the stacks of this process's agents and programs."""
+    subprocess.run(["ps", "-e", "--forest", "-o", "pid,stat,time,wchan:20,args", "--columns", "200"], check=False)
+    print("load:", *os.getloadavg(), flush=True)
+    for pid, command in list_descendants(os.getpid()).items() if shutil.which("gdb") else []:
+        if Path(command.split()[0]).name in ("reprise", "promise_recorder", "file_program"):
+            print(f"stacks of {pid}:", flush=True)
+            subprocess.run(["timeout", "10", "gdb", "--batch", "--pid", str(pid), "-ex", "thread apply all bt 12"],
+                           stderr=subprocess.DEVNULL, check=False)
 
 
 class BridgedNetwork:
@@ -277,7 +289,7 @@ class Deployment:
 
     def print_state(self) -> None:
         """Prints the processes, and the last messages of each command, since CTest deletes the directory."""
-        subprocess.run(["ps", "-e", "--forest", "-o", "pid,stat,time,wchan:20,args", "--columns", "200"], check=False)
+        print_processes()
         for status in self.list_statuses():
             print(json.dumps(status))
         for path in sorted(self.directory.glob("record-*/command-*.stderr"), key=lambda path: path.name):

@@ -186,9 +186,10 @@ def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None
     if "handovers" in list_required_features(options):
         first_faults.append(injector.cause_handover)
     step_count += len(first_faults) * STEPS_BETWEEN_FAULTS
-    needs_demotion = "demotions" in list_required_features(options)
+    needs_demotion = "demotions" in list_required_features(options) and not options.random_demotions
     total_step_count = step_count + (DEMOTION_STEP_COUNT if needs_demotion else 0)
-    deployment.recorder_options += ["--steps", str(total_step_count), "--statistics-steps", str(step_count)]
+    deployment.recorder_options += ["--steps", str(total_step_count), "--statistics-steps",
+                                    str(STEPS_BETWEEN_FAULTS if options.random_demotions else step_count)]
     deployment.start_all_commands()
     for fault in itertools.chain(first_faults, (fault for _ in itertools.count() for fault in injector.list_faults())):
         if deployment.get_step() > step_count - 5 * STEPS_BETWEEN_FAULTS:
@@ -230,6 +231,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--loop-state", action="store_true", help="the recorder registers its loop state")
     parser.add_argument("--grid", action="store_true",
                         help=f"as for the recorder; the record must have {', '.join(FEATURES)}")
+    parser.add_argument("--random-demotions", action="store_true",
+                        help="the random faults must cause the demotion, so only the first steps collect statistics")
     parser.add_argument("--large-field", action="store_true", help="as for the recorder")
     parser.add_argument("--wrapper-script", action="store_true", help="a shell starts the recorder in a pipeline")
     return parser.parse_args()

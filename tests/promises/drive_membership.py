@@ -65,7 +65,8 @@ class Driver:
     def poll_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         deadline = time.monotonic() + timeout_seconds
         while not condition():
-            if time.monotonic() > deadline or not self.pool.list_running_machines():
+            has_failed = any(machine.observer and machine.observer.poll() == 1 for machine in self.members)
+            if time.monotonic() > deadline or has_failed or not self.pool.list_running_machines():
                 return condition()
             time.sleep(POLL_INTERVAL_SECONDS)
         return True

@@ -17,7 +17,8 @@ from pathlib import Path
 from typing import Any
 
 from comparison_test import FAULTS, PARALLEL_OPTIONS, Run
-from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, send_signal, wait_for_status_change
+from deployment import (STALL_TIMEOUT_SECONDS, BridgedNetwork, list_descendants, print_processes, send_signal,
+                        wait_for_status_change)
 
 SEEDS = os.environ.get("FILE_PROGRAM_SEEDS", "1").split()
 MACHINE_COUNT = 5
@@ -89,6 +90,13 @@ class Machines:
             send_signal([process.pid, *list_descendants(process.pid)], signal.SIGKILL)
         process.wait()
 
+    def print_state(self) -> None:
+        """The time of the last checkpoint tells a stall from a slow run."""
+        for process, directory in zip(self.processes, self.directories):
+            print(f"exit status {process.poll()} in {directory}:", flush=True)
+            subprocess.run([self.reprise, "status", "--run-directory", directory / "run"], check=False)
+        print_processes()
+
     def close(self) -> None:
         for index in range(len(self.processes)):
             self.kill_machine(index)
@@ -149,16 +157,20 @@ class OutsideTasksTest(unittest.TestCase):
         except PermissionError as error:
             self.skipTest(str(error))
         self.addCleanup(machines.close)
-        position = machines.kill_coordinator_after(0)
-        if do_machines_return:
-            machines.restart_machines()
-            position += 1500  # The first coordinator's journal falls this many tasks behind.
-        machines.kill_coordinator_after(position)
-        if do_machines_return:
-            for index in range(MACHINE_COUNT):
-                machines.kill_machine(index)
-            machines.restart_machines("--resume")
-        exit_statuses = [process.wait(STALL_TIMEOUT_SECONDS) for process in machines.processes]
+        try:
+            position = machines.kill_coordinator_after(0)
+            if do_machines_return:
+                machines.restart_machines()
+                position += 1500  # The first coordinator's journal falls this many tasks behind.
+            machines.kill_coordinator_after(position)
+            if do_machines_return:
+                for index in range(MACHINE_COUNT):
+                    machines.kill_machine(index)
+                machines.restart_machines("--resume")
+            exit_statuses = [process.wait(STALL_TIMEOUT_SECONDS) for process in machines.processes]
+        except (TimeoutError, subprocess.TimeoutExpired):
+            machines.print_state()
+            raise
         self.assertEqual(exit_statuses.count(0), MACHINE_COUNT - (0 if do_machines_return else 2), exit_statuses)
         directory = machines.directories[machines.find_coordinator()[0]]
         self.assertEqual(read_tree(directory).items() ^ read_tree(expected).items(), set())

@@ -246,15 +246,15 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
   }
   const bool has_all_active_nodes =
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
-  // The status lists a released node as a spare until its exit is noticed.
+  // The status lists a released node as a spare until its exit is noticed. Its disk neither is needed nor counts.
   const auto& status = statuses_[acknowledged_epoch_];
-  const std::size_t spare_count = std::ranges::count_if(
-      status.spares, [&](NodeId node) { return std::ranges::count(status.drained_nodes, node) == 0; });
+  const auto is_staying = [&](NodeId node) { return std::ranges::count(status.drained_nodes, node) == 0; };
+  const std::size_t spare_count = std::ranges::count_if(status.spares, is_staying);
   const std::size_t required_count = std::min(replication_factor, epoch.active_nodes.size() + spare_count);
   // A shared directory must suffice for a resume, whatever disks are lost.
   const bool has_copies = is_directory_shared_
                               ? std::ranges::any_of(simulation_.get_shared_disk().get_durable_snapshot(), has_record)
-                              : holders.size() >= required_count;
+                              : std::cmp_greater_equal(std::ranges::count_if(holders, is_staying), required_count);
   const std::size_t node_count = listed_node_count_ + membership.added_nodes.size();
   if (has_all_active_nodes && has_majorities(membership, node_count, holders) && has_copies) return;
   simulation_.report_failure(
