@@ -4,6 +4,7 @@ By a model that had changed none of them. The replacements below are its own, an
 
 | Id | Test | Verdict |
 | --- | --- | --- |
+| K68 | `IdentityTest`, `CodeFileTest`, takeovers-log-outside-shared-directory, the gate of `SeparateDisksTest` | The originals passed once under load, but 10 of them **fail** when a slower poll puts the kill before the second look-up. They keep their three look-ups or direct gates, and the original trigger is open as inputs-short-wait-stops-recovery. A task's wait has `ATakeoverRefusesAFileForWhichATaskOfTheLostMachineWasWaiting` |
 | K69 | store_test.py | **Restored** with its random paths. The needless restart [is fixed](bugs-restart-after-a-wait.md), and has a case |
 | K70 | `SeparateDisksTest.AFileOfTheLostMachine...` | The original **fails** with a stop at the first removed file. It is back as `OpenBugATakeoverStopsAtAFileOfTheLostMachineThatTheProgramRemovesFirst`, beside the weaker one. The race of a lost note is unchanged |
 | K71 | Containers, FIFOs, foreign directories, `chdir`, mappings, dated directories | The exact results **fail**, since the product stops on purpose. One case of each kind demands them again, as `unsupported-*`, and is listed as open. The `local` listing was already open, as delivery-local-task-refuses-skipped-output. limits-clock-dependent-lines has no sequential result to demand |

@@ -33,6 +33,8 @@ SIGTERM_WINDOW_SECONDS = 35  # Signals to most nodes within 30 s stop the run.
 class Driver:
     """Each fault stays within what docs/recovery.md and docs/guarantees.md say that a run survives."""
 
+    accepted_client_errors: tuple[str, ...] = ()
+
     def __init__(self, pool: MachinePool, seed: int) -> None:
         self.pool = pool
         self.random = random.Random(seed)
@@ -278,7 +280,10 @@ class Driver:
         self.log.append_event("planned_change", start_time, time.time(), name)
 
     def wait_for_client(self, client: subprocess.Popen[bytes]) -> None:
-        self.require(lambda: client.poll() == 0, "the exit status 0 of reprise drain or resize")
+        self.require(lambda: client.poll() is not None, "the exit of reprise drain or resize")
+        message = client.communicate()[1].decode()
+        if client.returncode != 0 and not any(text in message for text in self.accepted_client_errors):
+            raise TimeoutError(f"expected the exit status 0, got {client.returncode}: {message}")
 
     def wait_for_exits(self, machines: list[Machine]) -> None:
         self.require(lambda: not any(machine.is_running() for machine in machines), f"the exit of {machines}")

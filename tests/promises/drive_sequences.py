@@ -35,6 +35,9 @@ FEATURE_PROBABILITIES = {"output-changes": 0.7, "grid": 0.6, "series": 0.5, "loo
 class MachineDriver(drive_membership.Driver):
     """Separate disks. A machine that leaves the run never returns, and its disk is erased at once."""
 
+    # A drain then fails after the node has left. The check still requires every file of the job's own stream.
+    accepted_client_errors = ("only its machine has outputs of an earlier command",)
+
     def __init__(self, pool: MachinePool, seed: int) -> None:
         super().__init__(pool, seed)
         self.record_directories = list(map(pool.get_record_directory, pool.machines))

@@ -25,6 +25,9 @@ class FileChecker:
         return (bool(self.record.collections) and path not in self.expected.outputs and path in self.inputs
                 and files.outputs.get(path) == hash_content(self.inputs[path].encode()))
 
+    def is_removed_store(self, path: str) -> bool:
+        return any(path in model.removed_stores for model in self.all_models)
+
     def list_wrong_outputs(self, files: Files) -> list[str]:
         return [path for path in self.expected.change_positions
                 if (files.outputs.get(path) != self.expected_hashes.get(path) and not self.is_input_copy(files, path))
@@ -50,13 +53,13 @@ class FileChecker:
         observations += [(source, path, content_hash) for source, files in self.record.final_files.items()
                          for path, content_hash in files.outputs.items()]
         for source, path, content_hash in observations:
-            is_removed = any(path in model.removed_stores for model in self.all_models)
-            if content_hash not in versions[path] and not is_removed:
+            if content_hash not in versions[path] and not self.is_removed_store(path):
                 yield f"{source}: {path} held content that no task of the sequential execution writes"
         yield from self.check_some_directory(self.list_wrong_outputs, "output files")
 
     def check_history(self) -> Iterator[str]:
-        observations = [(log.path, path, hashes)
+        observations = [(log.path, path, [entry for entry in hashes if not (
+                            self.is_removed_store(path) and entry[1].startswith("incomplete"))])
                         for log, (_, path, hashes) in get_events(self.record.commands, "history")]
         observations += [(source, path, list(enumerate(hashes))) for source, files in self.record.final_files.items()
                          for path, hashes in files.histories.items()]

@@ -34,6 +34,7 @@ class FileModel:
         if source in self.histories:
             for record_hash in self.histories.pop(source):
                 self.append_record(target, record_hash)
+            self.removed_stores |= {source, target}
         else:
             self.write_output(target, self.outputs[source], position)
             self.remove_output(source, position)

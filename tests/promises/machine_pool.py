@@ -117,7 +117,8 @@ class MachinePool:
 
     def start_client(self, machine: Machine, verb: str, *arguments: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen([*self.get_wrapper(machine), "env", "--chdir", self.mount_point / "disk/case",
-                                 self.reprise, verb, "--run-directory", self.mount_point / "disk/run", *arguments])
+                                 self.reprise, verb, "--run-directory", self.mount_point / "disk/run", *arguments],
+                                stderr=subprocess.PIPE)
 
     def collect_outputs(self, machines: list[Machine]) -> list[int]:
         """The first machine collects. Returns the exit statuses."""
