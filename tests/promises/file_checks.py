@@ -20,17 +20,21 @@ class FileChecker:
         self.acknowledgements = acknowledgements
         self.expected_hashes = {path: hash_content(content.encode()) for path, content in self.expected.outputs.items()}
 
-    def is_input_copy(self, files: Files, path: str) -> bool:
-        """After a hot start, each machine has the earlier files, and the program removes only those of rank 0."""
-        return (bool(self.record.collections) and path not in self.expected.outputs and path in self.inputs
-                and files.outputs.get(path) == hash_content(self.inputs[path].encode()))
+    def is_foreign_copy(self, files: Files, path: str) -> bool:
+        """The program removes `path` only on rank 0's machine. A collecting one may still have a file there that
+        precedes the hot start, or that it has collected from another branch."""
+        if not self.record.collections or path in self.expected.outputs:
+            return False
+        contents = {content for model in self.all_models for content in model.output_versions.get(path, [])}
+        contents -= set(self.expected.output_versions.get(path, [])) - {self.inputs.get(path)}
+        return files.outputs.get(path) in {hash_content(content.encode()) for content in contents}
 
     def is_removed_store(self, path: str) -> bool:
         return any(path in model.removed_stores for model in self.all_models)
 
     def list_wrong_outputs(self, files: Files) -> list[str]:
         return [path for path in self.expected.change_positions
-                if (files.outputs.get(path) != self.expected_hashes.get(path) and not self.is_input_copy(files, path))
+                if (files.outputs.get(path) != self.expected_hashes.get(path) and not self.is_foreign_copy(files, path))
                 or (path in self.expected.private_paths and files.modes.get(path) != 0o600)]
 
     def list_wrong_histories(self, files: Files) -> list[str]:
