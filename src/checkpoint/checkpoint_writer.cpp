@@ -122,6 +122,27 @@ bool CheckpointWriter::repair_resumed_pack(const Pack& pack, std::vector<Pack>& 
   return true;
 }
 
+// The outputs grow with the run. OutputCatalog verifies the content of all their packs in rotation.
+void CheckpointWriter::erase_present_packs(std::vector<Pack>& packs) {
+  constexpr std::size_t max_verified_count = 64;
+  constexpr std::uint64_t max_verified_bytes = 2 * max_pack_bytes;
+  constexpr std::size_t batch_size = 256;
+  std::ranges::sort(packs, std::greater(), &Pack::id);
+  std::vector<Pack> earlier_packs;
+  std::size_t verified_count = 0;
+  std::uint64_t verified_bytes = 0;
+  std::erase_if(packs, [&](const Pack& pack) {
+    if (!std::ranges::all_of(pack.holders, std::bind_front(&CheckpointWriter::is_member, this))) return false;
+    if (++verified_count <= max_verified_count && (verified_bytes += pack.size) <= max_verified_bytes) return false;
+    earlier_packs.push_back(pack);
+    return true;
+  });
+  for (std::size_t begin = 0; begin < earlier_packs.size(); begin += batch_size) {
+    const auto batch = std::span(earlier_packs).subspan(begin, std::min(batch_size, earlier_packs.size() - begin));
+    if (!store_.are_copies_present(batch)) packs.insert(packs.end(), batch.begin(), batch.end());
+  }
+}
+
 bool CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   if (!outputs_.needs_collection()) manifest.abandoned_catalogs.clear();
@@ -143,6 +164,7 @@ bool CheckpointWriter::repair_checkpoint(Manifest manifest) {
     if (is_repaired_here(pack)) own_report.is_complete &= repair_resumed_pack(pack, own_report.packs);
   }
   update_reusable_packs(own_report.packs);
+  erase_present_packs(output_packs);
   for (const Pack& pack : output_packs) own_report.is_complete &= repair_resumed_pack(pack, own_report.output_packs);
   // These lists are never rewritten, so a later read finds the new copies by asking all nodes.
   for (Pack& pack : retained_output_packs) replicator_.repair_surviving_pack(pack);

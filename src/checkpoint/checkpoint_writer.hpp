@@ -60,6 +60,8 @@ class CheckpointWriter {
   [[nodiscard]] bool is_member(NodeId id) const { return member_indices_.contains(id); }
   /// Returns whether `pack` has the required copies, and appends it to `changed_packs` if its holders have changed.
   bool repair_resumed_pack(const Pack& pack, std::vector<Pack>& changed_packs);
+  /// Erases those of the output `packs` of which members have all required copies, except for a few of the newest.
+  void erase_present_packs(std::vector<Pack>& packs);
   void update_reusable_packs(std::span<const Pack> packs);
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);

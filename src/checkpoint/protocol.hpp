@@ -24,12 +24,13 @@ enum class Operation : std::uint8_t {
   get_quorum,     ///< Returns the Quorum of the newest membership that the server's agent knows.
   // Refused if `epoch` is stale.
   check_epoch,
-  write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.
-  adopt_pack,      ///< Moves the synced file of `pack`, whose path is the data, into the server's directory.
-  verify_packs,    ///< Succeeds if the server has an intact, durable copy of each Pack in the data that it should hold.
-  remove_packs,    ///< Removes the server's copy of each Pack in the data.
-  post_message,    ///< Appends the data to the queue `topic`, unless `sender` has already used the sequence `index`.
-  receive_message  ///< Waits for message number `index` of the queue `topic`, and discards the earlier ones.
+  write_chunk,   ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.
+  adopt_pack,    ///< Moves the synced file of `pack`, whose path is the data, into the server's directory.
+  verify_packs,  ///< Succeeds if the server has an intact, durable copy of each Pack in the data that it should hold.
+  remove_packs,  ///< Removes the server's copy of each Pack in the data.
+  post_message,  ///< Appends the data to the queue `topic`, unless `sender` has already used the sequence `index`.
+  receive_message,  ///< Waits for message number `index` of the queue `topic`, and discards the earlier ones.
+  find_packs        ///< Like verify_packs, but checks only the size and the header of each copy.
 };
 
 struct Request {

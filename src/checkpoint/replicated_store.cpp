@@ -292,6 +292,17 @@ bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_ow
              &Reply::is_success);
 }
 
+bool ReplicatedStore::are_copies_present(std::span<const Pack> packs) {
+  if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
+  const Request request{.operation = Operation::find_packs,
+                        .epoch = options_.epoch,
+                        .max_delay_milliseconds = get_max_delay_milliseconds()};
+  return std::ranges::all_of(packs, [this](const Pack& pack) { return has_enough_holders(pack); }) &&
+         std::ranges::all_of(
+             channel_.call_all(list_holders(packs), request, encode(std::vector(packs.begin(), packs.end()))),
+             &Reply::is_success);
+}
+
 bool ReplicatedStore::verify_copies(Pack& pack) {
   if (are_spares_required_ || has_spare_holder_) are_peers_current_ = false;
   const std::vector<StoragePeer> servers = list_holders({&pack, 1});

@@ -34,6 +34,8 @@ class ReplicatedStore {
   /// Whether all recorded copies of `packs` are intact and enough, with one request to each holder. The caller has
   /// checked this node's copies if `are_own_copies_verified`.
   bool are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified);
+  /// The same without a read of their content.
+  bool are_copies_present(std::span<const Pack> packs);
   /// With a shared directory, throws Error unless this node sees those `packs` that were written for `position`.
   void check_shared_packs(std::span<const Pack> packs, std::uint64_t position);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.

@@ -191,6 +191,11 @@ class Server final : public StorageServer {
           if (options_.is_directory_shared || is_holder(pack, options_.id)) verify_own_copy(pack);
         }
         return "";
+      case Operation::find_packs:
+        for (const Pack& pack : decode<std::vector<Pack>>(data)) {
+          if (options_.is_directory_shared || is_holder(pack, options_.id)) open_pack(disk_, options_.directory, pack);
+        }
+        return "";
       case Operation::remove_packs:
         for (const Pack& pack : decode<std::vector<Pack>>(data))
           disk_.remove(options_.directory / format_file_name(pack));

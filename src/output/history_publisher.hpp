@@ -135,6 +135,7 @@ class HistoryPublisher {
   struct Resumption {
     std::vector<history::LogEntry> later_entries;  ///< The catalog's, for the records after the checkpoint.
     std::map<Path, std::vector<std::shared_ptr<Record>>> copies;  ///< By target.
+    std::map<std::string, Path> targets;                          ///< By the path of the launches.
     std::vector<files::OutputChange> missing_links;               ///< The program has renamed these files of a history.
   };
 
@@ -143,6 +144,8 @@ class HistoryPublisher {
   History& find_history(const Path& target);
   /// Returns nothing if the program has removed or renamed the store since. Requires the lock of monitor_.
   static std::optional<Mark> find_last_record(const History& history, std::uint64_t position);
+  /// The result lasts until restore_stores().
+  const Path& resolve_resumed_path(const std::string& path);
   /// Opens the log, and passes the records of earlier epochs to the writers. Requires the lock of fence_monitor_.
   void open_log(storage::ReplicatedStore& store);
   /// A restart from the checkpoint at `position` reads only the log's later entries. Keeps those before it whose

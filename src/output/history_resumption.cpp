@@ -56,9 +56,16 @@ void HistoryPublisher::note_history(const storage::OutputRecord& record) {
       {history::LogEntry::Kind::appended, record.path, history::decode_stamp(record.history_stamp), record.position});
 }
 
+const Path& HistoryPublisher::resolve_resumed_path(const std::string& path) {
+  const std::scoped_lock lock(*monitor_);
+  const auto [entry, is_new] = resumption_->targets.try_emplace(path);
+  if (is_new) entry->second = context_.disk.resolve_path(path);
+  return entry->second;
+}
+
 OutputCatalog::VersionPointer HistoryPublisher::resume_entry(storage::ReplicatedStore& store,
                                                              storage::OutputRecord record) {
-  const Path target = context_.disk.resolve_path(record.path);
+  const Path& target = resolve_resumed_path(record.path);
   const history::RecordStamp stamp = history::decode_stamp(record.history_stamp);
   const bool has_copies = !record.is_released && !record.packs.empty() && !store.is_released(record.packs.front());
   // The fast-forward has made the program's changes again.
