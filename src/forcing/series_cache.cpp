@@ -7,6 +7,7 @@ namespace reprise::forcing {
 namespace {
 
 constexpr std::size_t max_series_count = 256;
+constexpr std::size_t max_series_bytes = std::size_t{256} << 20;
 /// The tasks of earlier launches may still need the previous ones.
 constexpr std::ptrdiff_t max_version_count = 4;
 
@@ -16,7 +17,17 @@ struct CacheEntry {
   const SeriesKey key;
   std::mutex mutex;
   std::shared_ptr<const ForcingSeries> series;
-  std::atomic<bool> has_failed = false;  ///< In find_series_without_outputs().
+  std::atomic<bool> has_failed = false;     ///< In find_series_without_outputs().
+  std::atomic<std::size_t> byte_count = 0;  ///< Of `series`.
+
+  void set_series(std::shared_ptr<const ForcingSeries> new_series) {
+    series = std::move(new_series);
+    std::size_t size = series->get_records().size() * (sizeof(SeriesRecord) + sizeof(double));
+    for (const IndexedFile& file : series->get_index()->files) size += sizeof(file) + file.path.size();
+    for (const Coordinate& coordinate : series->get_index()->layout.coordinates)
+      size += coordinate.values.size() * sizeof(double);
+    byte_count = size;
+  }
 };
 
 auto get_name_fields(const SeriesKey& key) {
@@ -40,8 +51,11 @@ std::shared_ptr<CacheEntry> get_cache_entry(const SeriesKey& key) {
     return entries.front();
   }
   std::ptrdiff_t version_count = 1;
+  std::size_t byte_count = 0;
   entries.remove_if([&](const auto& entry) {
-    return entry->key.runtime_number != key.runtime_number || (has_name(entry) && ++version_count > max_version_count);
+    return entry->key.runtime_number != key.runtime_number ||
+           (has_name(entry) && ++version_count > max_version_count) ||
+           (byte_count += entry->byte_count) > max_series_bytes;
   });
   if (entries.size() == max_series_count) entries.pop_back();
   return entries.emplace_front(std::make_shared<CacheEntry>(key));
@@ -59,7 +73,7 @@ std::shared_ptr<const ForcingSeries> get_series(const SeriesKey& key) {
   const std::shared_ptr<CacheEntry> entry = get_cache_entry(key);
   const std::scoped_lock lock(entry->mutex);
   if (!entry->series || (!key.state.is_watched && entry->series->has_changed()))
-    entry->series = std::make_shared<const ForcingSeries>(key.name, get_source(key), load_index(key, std::nullopt));
+    entry->set_series(std::make_shared<const ForcingSeries>(key.name, get_source(key), load_index(key, std::nullopt)));
   return entry->series;
 }
 
@@ -93,7 +107,8 @@ std::shared_ptr<const ForcingSeries> refresh_series(const SeriesKey& key,
   if (refresh == Refresh::index) index = load_index(key, index->generation + 1);
   const auto series = std::make_shared<const ForcingSeries>(key.name, get_source(key), index);
   if (key.state.is_watched) series->check_continuation(*outdated, time);
-  return entry->series = series;
+  entry->set_series(series);
+  return series;
 }
 
 ForcingSeries load_first_series(SeriesKey key) {

@@ -82,6 +82,21 @@ std::size_t SourceFile::count_record_chunks() const {
   return count;
 }
 
+std::string SourceFile::extract_records(std::string chunk, std::size_t first_index, std::size_t count) const {
+  const std::size_t record_count = array.chunk_shape[0];
+  const std::size_t size = chunk.size() / record_count;
+  if (count == record_count && (count == 1 || !array.is_column_major)) return chunk;
+  if (!array.is_column_major) return chunk.substr(first_index * size, count * size);
+  const std::size_t scalar_size = array.get_scalar_size();
+  std::string bytes(count * size, '\0');
+  for (std::size_t offset = 0; offset < size; offset += scalar_size) {
+    for (std::size_t index = 0; index < count; ++index)
+      chunk.copy(&bytes[index * size + offset], scalar_size,
+                 offset * record_count + (first_index + index) * scalar_size);
+  }
+  return bytes;
+}
+
 std::optional<SourceFile> read_source_file(const Path& path, const std::string& variable, CoordinateExtent extent) {
   const std::uint64_t stamp = read_source_stamp(path, variable);
   const zarr::Store store = zarr::parse_metadata(zarr::read_metadata(path, 0));
@@ -107,7 +122,7 @@ std::uint64_t read_file_stamp(int file) {
   return file >= 0 && fstat(file, &status) == 0 ? compute_stamp(status) : 0;
 }
 
-std::uint64_t read_path_stamp(const Path& path) {
+std::uint64_t read_path_stamp(const std::string& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? compute_stamp(status) : 0;
 }

@@ -26,6 +26,8 @@ struct SourceFile {
 
   /// The number of chunks that one record touches.
   [[nodiscard]] std::size_t count_record_chunks() const;
+  /// Returns `count` records of a decoded `chunk` from `first_index` within it, one after the other.
+  [[nodiscard]] std::string extract_records(std::string chunk, std::size_t first_index, std::size_t count) const;
 };
 
 /// Returns nothing if the file has no such `variable`. Throws reprise::Error or std::system_error.
@@ -35,7 +37,7 @@ std::optional<SourceFile> read_source_file(const Path& path, const std::string& 
 /// Changes with each write to the open `file`, and is 0 if that is negative.
 std::uint64_t read_file_stamp(int file);
 /// The same for `path`, which may be missing.
-std::uint64_t read_path_stamp(const Path& path);
+std::uint64_t read_path_stamp(const std::string& path);
 /// That of a NetCDF file, or of the directories in which a program replaces the metadata of a store's `variable`.
 std::uint64_t read_source_stamp(const Path& path, const std::string& variable);
 /// Whether a further write to the file or directory `path` may leave its stamp as it is, because the clock is coarse.

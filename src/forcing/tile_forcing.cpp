@@ -42,8 +42,9 @@ void TileForcing::for_each_segment(const zarr::Array& array, std::size_t record,
     if (!array.is_column_major)
       scalar_strides[dimension - 1] = scalar_strides[dimension] * array.chunk_shape[dimension];
   }
-  for (std::size_t dimension = 1; dimension < rank && array.is_column_major; ++dimension)
+  for (std::size_t dimension = 2; dimension < rank && array.is_column_major; ++dimension)
     scalar_strides[dimension] = scalar_strides[dimension - 1] * array.chunk_shape[dimension - 1];
+  scalar_strides[0] = 0;
   const std::size_t row_length = array.shape.back();
   const std::size_t chunk_width = array.chunk_shape.back();
   for (Run run : runs_) {
@@ -82,13 +83,13 @@ std::shared_ptr<const std::vector<double>> TileForcing::get_values(std::size_t r
   const SeriesRecord& record = series_->get_records()[record_index];
   const SourceFile& file = *loaded.file;
   const std::size_t scalar_size = file.array.get_scalar_size();
-  std::map<std::size_t, const char*> contents;
-  for (const auto& [chunk, cached] : loaded.chunks) contents[chunk] = cached->use_bytes(record.index, position).data();
+  std::map<std::size_t, std::shared_ptr<const char>> contents;
+  for (const auto& [chunk, cached] : loaded.chunks) contents[chunk] = cached->use_bytes(record.index, position);
   series_->record_use(record, file);
   std::string bytes(element_count_ * scalar_size, '\0');
   for_each_segment(
       file.array, record.index, [&](std::size_t element, std::size_t chunk, std::size_t scalar, std::size_t length) {
-        std::memcpy(&bytes[element * scalar_size], contents[chunk] + scalar * scalar_size, length * scalar_size);
+        std::memcpy(&bytes[element * scalar_size], contents[chunk].get() + scalar * scalar_size, length * scalar_size);
       });
   std::vector<double> values(element_count_);
   cf::decode_numbers(bytes, file.array.encoding, file.packing, values);

@@ -39,8 +39,8 @@ class TileForcing {
     std::size_t length = 0;
   };
 
-  /// Calls `visit(first element, chunk, index of its scalar in the chunk, length)` for each part of a run that is
-  /// contiguous in one chunk.
+  /// Calls `visit(first element, chunk, index of its scalar in the chunk's record, length)` for each part of a run that
+  /// is contiguous in one chunk.
   template <class Visitor>
   void for_each_segment(const zarr::Array& array, std::size_t record, const Visitor& visit) const;
   LoadedRecord& get_record(std::size_t record_index);

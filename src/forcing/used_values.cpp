@@ -1,5 +1,7 @@
 #include "forcing/used_values.hpp"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <xxhash.h>
@@ -7,7 +9,6 @@
 #include <algorithm>
 #include <bit>
 #include <set>
-#include <sstream>
 
 #include "files/server_link.hpp"
 #include "forcing/source_file.hpp"
@@ -31,10 +32,11 @@ struct ValuesName {
 
 /// Returns nothing for the name of another kind of part.
 std::optional<ValuesName> parse_values_name(const std::string& text) {
+  const std::vector<absl::string_view> words = absl::StrSplit(text, absl::MaxSplits(' ', 2));
   ValuesName name;
-  std::istringstream stream(text);
-  if (!(stream >> name.record >> name.record_chunk) || !std::getline(stream.ignore(), name.variable, '\0'))
+  if (words.size() != 3 || !absl::SimpleAtoi(words[0], &name.record) || !absl::SimpleAtoi(words[1], &name.record_chunk))
     return std::nullopt;
+  name.variable = std::string(words[2]);
   return name;
 }
 
@@ -55,16 +57,7 @@ std::uint64_t hash_meaning(const SourceFile& file, std::size_t record) {
 }
 
 std::uint64_t hash_values(const SourceFile& file, std::size_t record, std::string_view bytes) {
-  const std::size_t record_count = file.array.chunk_shape[0];
-  const std::size_t size = bytes.size() / record_count;
-  if (!file.array.is_column_major)
-    return hash_text(bytes.substr(record % record_count * size, size), hash_meaning(file, record));
-  const std::size_t scalar_size = file.array.get_scalar_size();
-  std::string scalars;
-  for (std::size_t offset = record % record_count * scalar_size; offset < bytes.size();
-       offset += record_count * scalar_size)
-    scalars += bytes.substr(offset, scalar_size);
-  return hash_text(scalars, hash_meaning(file, record));
+  return hash_text(bytes, hash_meaning(file, record));
 }
 
 /// The stamp of a chunk does not cover the metadata of its store.
@@ -77,13 +70,16 @@ class PartVerifier {
  public:
   /// Returns false if the values must be read for that.
   bool has_same_stamp(const files::InputPart& part, const ValuesName& name) {
-    if (std::error_code ignored; !std::filesystem::is_directory(part.path, ignored)) {
-      const std::uint64_t stamp = read_path_stamp(part.path);
-      return stamp == part.stamp || stamp == 0;  // A file that no longer exists cannot affect the result.
-    }
+    const auto [status, is_new] = statuses_.try_emplace(part.path);
+    auto& [is_directory, file_stamp] = status->second;
+    if (std::error_code ignored; is_new)
+      status->second = {std::filesystem::is_directory(part.path, ignored), read_path_stamp(part.path)};
+    // A file that no longer exists cannot affect the result.
+    if (!is_directory) return file_stamp == part.stamp || file_stamp == 0;
     const SourceFile* file = find_file(part.path, name);
     if (file == nullptr) return false;
-    const std::uint64_t stamp = read_path_stamp(file->path / file->array.get_chunk_name(name.get_chunk(*file)));
+    const std::uint64_t stamp =
+        read_path_stamp(fmt::format("{}/{}", part.path, file->array.get_chunk_name(name.get_chunk(*file))));
     return stamp == 0 || compute_part_stamp(*file, name.record, stamp) == part.stamp;
   }
 
@@ -98,9 +94,13 @@ class PartVerifier {
             chunk_stamp_ = read_file_stamp(descriptor.get());
             return descriptor;
           });
+          chunk_bytes_ = file->extract_records(std::move(chunk_bytes_), 0, file->array.chunk_shape[0]);
           chunk_key_ = key;
         }
-        part.hash = hash_values(*file, name.record, chunk_bytes_);
+        const std::size_t size = chunk_bytes_.size() / file->array.chunk_shape[0];
+        part.hash =
+            hash_values(*file, name.record,
+                        std::string_view(chunk_bytes_).substr(name.record % file->array.chunk_shape[0] * size, size));
         part.stamp = compute_part_stamp(*file, name.record, chunk_stamp_);
       }
     } catch (const std::runtime_error&) {  // It was readable when the run used it.
@@ -125,6 +125,8 @@ class PartVerifier {
                : nullptr;
   }
 
+  std::map<std::string, std::pair<bool, std::uint64_t>>
+      statuses_;  ///< Whether each path is a directory, and its stamp.
   std::map<std::pair<std::string, std::string>, std::optional<SourceFile>> files_;
   std::tuple<std::string, std::string, std::size_t> chunk_key_;
   std::string chunk_bytes_;

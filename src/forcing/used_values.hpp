@@ -21,7 +21,7 @@ bool record_used_file(const SourceFile& file);
 std::size_t find_first_record_of_files(const SourceFile& file, std::size_t record);
 /// The machines compare the whole of the files from `first_record`, since each reads other parts of them.
 void record_used_copy(const SourceFile& file, std::size_t first_record);
-/// `bytes` are those of the `chunk` that has a part of `record`, and `stamp` is that of its file before the read.
+/// `bytes` are those of `record` in the `chunk`, and `stamp` is that of its file before the read.
 void record_used_values(const SourceFile& file, std::size_t record, std::size_t chunk, std::string_view bytes,
                         std::uint64_t stamp);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "encoding/structure_codec.hpp"
 #include "files/server/local_file_system.hpp"
 #include "files/server/system_files.hpp"
@@ -96,20 +98,21 @@ std::size_t InputParts::count_unverified_buckets() const {
 }
 
 std::vector<InputPart> InputParts::list_unverified_parts(std::size_t bucket) {
-  std::vector<InputPart> entries = bucket == 0 ? latest_parts_ : std::vector<InputPart>();
-  if (is_resume_) std::ranges::move(get_journal_archive().read_bucket(bucket), std::back_inserter(entries));
+  std::vector<InputPart> entries = is_resume_ ? get_journal_archive().read_bucket(bucket) : std::vector<InputPart>();
+  if (bucket == 0) entries.insert(entries.begin(), latest_parts_.begin(), latest_parts_.end());
   journal_.read_new_entries({});
-  std::map<std::pair<std::string, std::string>, InputPart> last_entries;
-  for (InputPart& entry : entries) {
-    entry.path = expand_path(entry.path, working_directory_);
-    if (entry.position >= checkpoint_position_ || !is_in_history(entry) ||
-        (is_resume_ && history_.is_accepted(entry.path)) ||
-        (!journal_.get_versions().empty() && is_changed_by_run(entry.path)))
-      continue;
-    last_entries[{entry.path, entry.name}] = entry;
-  }
-  entries.clear();
-  for (auto& [key, entry] : last_entries) entries.push_back(std::move(entry));
+  // No entry is copied, since a bucket may be a large part of the agent's memory.
+  for (InputPart& entry : entries) entry.path = expand_path(entry.path, working_directory_);
+  std::erase_if(entries, [this](const InputPart& entry) {
+    return entry.position >= checkpoint_position_ || !is_in_history(entry) ||
+           (is_resume_ && history_.is_accepted(entry.path)) ||
+           (!journal_.get_versions().empty() && is_changed_by_run(entry.path));
+  });
+  std::set<std::pair<std::string_view, std::string_view>> later_keys;
+  std::vector<bool> are_superseded(entries.size());
+  for (std::size_t index = entries.size(); index-- != 0;)
+    are_superseded[index] = !later_keys.emplace(entries[index].path, entries[index].name).second;
+  std::erase_if(entries, [&](const InputPart& entry) { return are_superseded[&entry - entries.data()]; });
   return entries;
 }
 
