@@ -23,11 +23,12 @@ To answer for any value that is named later, a cell would have to keep all its s
 | Watch for the fill value of the previous record | The first record stays undecided |
 | One bit for "some suspect value has occurred" | Real data hit one of them in a large run, which then stops |
 | More bytes, or fewer bits for the extremes | Stored checkpoints and stores would change their meaning |
-| A bit for each of 13 conventional fill values, and a stop for any other within the extremes | **Chosen** |
+| A bit for each of 13 conventional fill values, in a signaling NaN in place of the minimum | Built. Only the minimum's exponent fitted beside them. A tester then stopped a valid run with the fill value -1e20 and a sample of 999.0 (`Bugs.growth-mean-with-999-stops`) |
+| The code of the conventional value that has occurred, and a stop for any other within the extremes | **Chosen** |
 
-The bits are the payload of a signaling NaN in place of the minimum, so a cell without such a sample keeps its format. The payload also has the exponent of the minimum, so that
-data which happen to be -999 do not stop a run whose fill value is -1e30. A cell that has both does stop it.
+A cell with such a sample has its extremes exchanged, which no other cell has, and the code in their last three bits. So other cells keep their format and their precision. A cell with two different
+conventional values stops the run only if the fill value is strictly within its extremes.
 
-**Cost.** `add_to_mean` on 65,536 cells takes 2.4 ns for each instead of 1.9, and 2.6 where a third are -999. A first version with 13 comparisons and a second pass took 1.8 and 3 times as long as before; the look-up is now a perfect hash.
+**Cost.** `add_to_mean` on 65,536 cells takes 3.1 ns for each instead of 1.9, and 3.7 where a third are -999. A first version with 13 comparisons and a second pass took 1.8 and 3 times as long as before; the look-up is now a perfect hash.
 
 **Test.** The case, and `test_a_fill_value_between_the_samples_of_a_cell_is_found_or_refused`.

@@ -22,17 +22,14 @@ constexpr std::uint32_t compute_order_key(double value) {
 /// Their order is part of the format of SampleExtremes.
 constexpr std::array conventional_fill_values{-99.0F, -999.0F, -9999.0F, -99999.0F, 999.0F,    9999.0F, 99999.0F,
                                               -99.9F, -999.9F, -9999.9F, -32767.0F, -32768.0F, 32767.0F};
-// The bit fields of a SampleExtremes::inverted_minimum that has fill values. A conversion to single precision never
-// gives a signaling NaN, and the tag exceeds the inverted key of each number.
-constexpr std::uint32_t fill_tag = 0xff80'0000;
-constexpr std::uint32_t fill_tag_mask = 0xffc0'0000;
-constexpr int fill_bit_count = conventional_fill_values.size();
-constexpr std::uint32_t fill_bit_mask = (1U << fill_bit_count) - 1;
-constexpr int mantissa_bit_count = 23;
+/// The code of such a value is its index plus 1. This one stands for several different ones.
+constexpr std::uint32_t several_fill_values = 15;
+/// Of an extreme that has the bits of a code.
+constexpr int dropped_bit_count = 3;
 
 struct FillSlot {
   std::uint32_t key = 0;
-  std::uint32_t fill_bit = 0;
+  std::uint32_t code = 0;
 };
 
 constexpr std::size_t select_fill_slot(std::uint32_t key) { return key * 0x9e37'79b1U >> 24; }
@@ -40,27 +37,46 @@ constexpr std::size_t select_fill_slot(std::uint32_t key) { return key * 0x9e37'
 /// A perfect hash table, since each sample is looked up.
 constexpr auto fill_slots = [] {
   std::array<FillSlot, 256> slots{};
-  for (int index = 0; index < fill_bit_count; ++index) {
+  for (std::uint32_t index = 0; index < conventional_fill_values.size(); ++index) {
     const std::uint32_t key = compute_order_key(conventional_fill_values[index]);
-    slots[select_fill_slot(key)] = {key, 1U << index};
+    slots[select_fill_slot(key)] = {key, index + 1};
   }
   return slots;
 }();
-static_assert(std::ranges::count(fill_slots, 0U, &FillSlot::key) + fill_bit_count == fill_slots.size());
+static_assert(std::ranges::count(fill_slots, 0U, &FillSlot::key) + conventional_fill_values.size() ==
+              fill_slots.size());
 
 /// Returns 0 unless `key` is that of a conventional fill value.
-std::uint32_t find_fill_bit(std::uint32_t key) {
+std::uint32_t find_fill_code(std::uint32_t key) {
   const FillSlot& slot = fill_slots[select_fill_slot(key)];
-  return slot.key == key ? slot.fill_bit : 0;
+  return slot.key == key ? slot.code : 0;
 }
 
-/// The tag alone is the key of minus infinity.
-bool has_fill_bits(std::uint32_t inverted_minimum) { return inverted_minimum - (fill_tag + 1) < ~fill_tag_mask; }
+/// The content of a SampleExtremes, with the keys of the extremes shifted by `dropped_bit_count`.
+struct CodedExtremes {
+  std::uint32_t minimum = 0;
+  std::uint32_t maximum = 0;
+  std::uint32_t code = 0;
+};
 
-/// Returns the sign and the exponent of the inverted key of the minimum.
-std::uint32_t get_minimum_exponent(std::uint32_t inverted_minimum) {
-  return has_fill_bits(inverted_minimum) ? (inverted_minimum & ~fill_tag_mask) >> fill_bit_count
-                                         : inverted_minimum >> mantissa_bit_count;
+bool has_fill_code(SampleExtremes extremes) {
+  return ~extremes.inverted_minimum >> dropped_bit_count > extremes.maximum >> dropped_bit_count &&
+         extremes.inverted_minimum != 0;
+}
+
+CodedExtremes decode_extremes(SampleExtremes extremes) {
+  const std::uint32_t first = ~extremes.inverted_minimum;
+  if (!has_fill_code(extremes)) return {first >> dropped_bit_count, extremes.maximum >> dropped_bit_count, 0};
+  return {extremes.maximum >> dropped_bit_count, first >> dropped_bit_count,
+          (first & 7) << 1 | (extremes.maximum >> 1 & 1)};
+}
+
+/// Leaves out whether a sample was zero.
+SampleExtremes encode_extremes(CodedExtremes extremes) {
+  // Equal extremes would not show that they are exchanged.
+  const std::uint32_t minimum = std::min(extremes.minimum, extremes.maximum - 1);
+  return {~(extremes.maximum << dropped_bit_count | extremes.code >> 1),
+          minimum << dropped_bit_count | (extremes.code & 1) << 1};
 }
 
 /// The views are the sums, the values and perhaps the extremes: tiles, or interiors of one shape.
@@ -142,27 +158,34 @@ void append_companions(const NamedField& mean, const MeanState& state, std::vect
 
 void SampleExtremes::add_sample(double value) {
   const std::uint32_t key = compute_order_key(value);
-  maximum = std::max(maximum & ~1U, key & ~1U) | (maximum & 1U) | static_cast<std::uint32_t>(value == 0);
-  const std::uint32_t fill_bits =
-      find_fill_bit(key) | (has_fill_bits(inverted_minimum) ? inverted_minimum & fill_bit_mask : 0);
-  if (fill_bits == 0) [[likely]] {
+  const std::uint32_t zero_bit = (maximum & 1U) | static_cast<std::uint32_t>(value == 0);
+  const std::uint32_t code = find_fill_code(key);
+  if (code == 0 && !has_fill_code(*this)) [[likely]] {
     inverted_minimum = std::max(inverted_minimum, ~key);
-  } else {
-    const std::uint32_t exponent = std::max(get_minimum_exponent(inverted_minimum), ~key >> mantissa_bit_count);
-    inverted_minimum = fill_tag | exponent << fill_bit_count | fill_bits;
+    maximum = std::max(maximum & ~1U, key & ~1U) | zero_bit;
+    return;
   }
+  CodedExtremes coded = decode_extremes(*this);
+  coded.minimum = std::min(coded.minimum, key >> dropped_bit_count);
+  coded.maximum = std::max(coded.maximum, key >> dropped_bit_count);
+  if (code != 0) coded.code = coded.code == 0 || coded.code == code ? code : several_fill_values;
+  *this = encode_extremes(coded);
+  maximum |= zero_bit;
 }
 
 SampleExtremes::Match SampleExtremes::find_sample(double marker) const {
   if (marker == 0) return (maximum & 1U) != 0 ? Match::present : Match::absent;
   const std::uint32_t key = compute_order_key(marker);
-  const std::uint32_t fill_bit = find_fill_bit(key);
-  const bool is_tagged = has_fill_bits(inverted_minimum);
-  if (inverted_minimum == ~key || (maximum & ~1U) == (key & ~1U) || (is_tagged && (inverted_minimum & fill_bit) != 0))
-    return Match::present;
-  const bool is_below =
-      is_tagged ? ~key >> mantissa_bit_count > get_minimum_exponent(inverted_minimum) : ~key > inverted_minimum;
-  return fill_bit != 0 || is_below || key > maximum ? Match::absent : Match::unknown;
+  const std::uint32_t code = find_fill_code(key);
+  if (!has_fill_code(*this)) {
+    if (inverted_minimum == ~key || (maximum & ~1U) == (key & ~1U)) return Match::present;
+    return code != 0 || ~key > inverted_minimum || key > maximum ? Match::absent : Match::unknown;
+  }
+  const CodedExtremes coded = decode_extremes(*this);
+  const std::uint32_t short_key = key >> dropped_bit_count;
+  if (code != 0 && coded.code != several_fill_values) return code == coded.code ? Match::present : Match::absent;
+  if (short_key == coded.minimum || short_key == coded.maximum) return Match::present;
+  return short_key < coded.minimum || short_key > coded.maximum ? Match::absent : Match::unknown;
 }
 
 const MeanState* find_mean(const Registry& registry, Handle field) {

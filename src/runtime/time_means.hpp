@@ -10,18 +10,17 @@
 namespace reprise {
 
 /// Whether a cell's samples had a value: the program names its fill value only when it appends the mean. It has the
-/// lowest and the highest sample in single precision, whether one was zero, and which conventional fill values have
-/// occurred. All bits are zero before the first.
+/// lowest and the highest sample in single precision, and whether one was zero. All bits are zero before the first.
+/// After a conventional fill value, the two extremes are exchanged, and their last bits say which value that was.
 struct SampleExtremes {
   enum class Match : std::uint8_t { absent, unknown, present };
 
-  /// After a conventional fill value, a signaling NaN. Its payload has the sign and the exponent of the minimum, and a
-  /// bit for each such value.
   std::uint32_t inverted_minimum = 0;
   std::uint32_t maximum = 0;  ///< The last bit is set if a sample was zero.
 
   void add_sample(double value);
-  /// `unknown` if `marker` is within the range of the samples, and is neither zero nor a conventional fill value.
+  /// `unknown` if `marker` is within the range of the samples, and is neither zero nor the cell's only conventional
+  /// fill value.
   [[nodiscard]] Match find_sample(double marker) const;
 };
 

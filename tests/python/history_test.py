@@ -155,8 +155,10 @@ class HistoryTest(unittest.TestCase):
                 other_marker = 999 if marker != 999 else -999
                 samples = [[-1e6, marker, -1e6, -1e6], [marker, -1e6, other_marker, 3], [1e6] * 4]
                 np.testing.assert_array_equal(append_mean(marker, samples), [np.nan, np.nan, other_marker / 3, 1])
-        np.testing.assert_array_equal(append_mean(-1e30, [[-999, -1e30], [-2001, 1]]), [-1500, np.nan])
-        for marker, samples in ((7.5, [[0], [7.5], [9]]), (-1e30, [[-999], [-1e30]])):
+        for marker in (-1e30, -2002, -9999, 1e20, 9999):
+            samples = [[-999, marker, 999, -999], [-2001, 1, marker, 999], [0, 1, -999, 3]]
+            np.testing.assert_array_equal(append_mean(marker, samples), [-1000, np.nan, np.nan, 1])
+        for marker, samples in ((7.5, [[0], [7.5], [9]]), (-99, [[-999], [-99], [5]])):
             with self.subTest(marker), self.assertRaisesRegex(reprise.Error, "within the range of a cell's samples"):
                 append_mean(marker, samples)
 
