@@ -26,6 +26,7 @@ The decision depends only on the stream and on results of collectives, so all no
 
 **Cost.** One fence for each series and epoch on several nodes. With copies, also one for each NetCDF file or row of Zarr chunks, at which the hash is no longer hidden.
 
-**Limits.** A machine that first uses a file because a tile has moved, and a time that is not its series' last before the wait, are compared at the next file or checkpoint.
+**Limits.** A machine that first uses a file because a tile has moved, and a time that is not among its series' last 64 before the wait, are compared at the next file or checkpoint.
+The first version kept only the last time, and a tester's look-ahead escaped it (`growth-forcing-lookahead-prints-mixed-line`).
 
 **Test.** `Bugs.leads-differing-forcing-prints-lines-before-stop` and `growth-later-forcing-file-differs`.

@@ -27,8 +27,11 @@ std::optional<Collectives::Request> ForcingComparison::take_request() {
   std::erase_if(uses, [this](const auto& entry) {
     const auto& [key, use] = entry;
     const auto compared = compared_intervals_.find(key);
-    return use.position < start_position_ || (compared != compared_intervals_.end() &&
-                                              use.time >= compared->second.first && use.time <= compared->second.last);
+    return std::ranges::all_of(use.times, [&](const auto& launch) {
+      const auto [position, time] = launch;
+      return position < start_position_ ||
+             (compared != compared_intervals_.end() && time >= compared->second.first && time <= compared->second.last);
+    });
   });
   if (uses.empty()) return std::nullopt;
   requested_keys_.clear();

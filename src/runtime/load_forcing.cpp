@@ -284,10 +284,13 @@ void record_forcing_use(detail::Frontend& frontend, std::shared_ptr<const Forcin
     return interval ? TimeInterval{interval->first, interval->second} : TimeInterval{};
   };
   ForcingUses& uses = frontend.forcing_uses;
-  uses[key] = {frontend.position + frontend.get_backend().count_unreleased_positions(), time, find_copy_interval};
+  ForcingUse& use = uses[key];
+  use.find_copy_interval = find_copy_interval;
+  use.times.emplace_back(frontend.position + frontend.get_backend().count_unreleased_positions(), time);
   // The latest ones stay, since all nodes of an epoch have those.
+  if (use.times.size() > ForcingUse::max_time_count) use.times.pop_front();
   if (uses.size() > max_use_count)
-    uses.erase(std::ranges::min_element(uses, {}, [](const auto& entry) { return entry.second.position; }));
+    uses.erase(std::ranges::min_element(uses, {}, [](const auto& entry) { return entry.second.times.back().first; }));
 }
 
 }  // namespace

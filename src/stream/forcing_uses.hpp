@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <limits>
 #include <map>
@@ -13,11 +14,14 @@ struct TimeInterval {
   double last = std::numeric_limits<double>::infinity();
 };
 
-/// The latest load_forcing of one series.
+/// The latest calls of load_forcing for one series.
 struct ForcingUse {
-  std::uint64_t position = 0;  ///< Of its launch.
-  double time = 0;
-  /// Once its tasks have finished, returns the times for which this machine needs no other copy of a file.
+  static constexpr std::size_t max_time_count = 64;
+
+  std::deque<std::pair<std::uint64_t, double>>
+      times;  ///< Each after the position of its launch. The last is the latest.
+  /// Once their tasks have finished, returns the times around the latest for which this machine needs no other copy of
+  /// a file.
   std::function<TimeInterval()> find_copy_interval;
 };
 
