@@ -23,3 +23,11 @@ Giving every renamed history a released version at once would have been shorter,
 With the stop gone, the second case ended with status 0 and a spliced history. The new rank 0 had its own copy of the earlier job's store. The file server took it for that of a later job and left it, and
 the next record continued it. A restart now moves a store to `replaced-outputs` if the program has ended that history, and the machine's log has never published it.
 The test is `Bugs.growth-takeover-continues-removed-history`.
+
+## The collected output
+
+Under `local`, an extension dropped the released versions from its catalog, so nothing gave them copies. It now keeps them, and replicates each file that rank 0's disk has with the size and the time of that version.
+Another version may be at the same path, since any machine may have collected. A store has no such evidence once its hashes are released, so it still stops the run
+(`Bugs.growth-takeover-lacks-collected-store`).
+
+**Cost.** An extension under `local` copies the collected files again, as one under `coordinator` does.

@@ -110,7 +110,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       if (has_copies && !log_.has_mark(record.delivery)) record.delivery = {};
       const Path target = context_.disk.resolve_path(record.path);
       OutputRecord entry = record;
-      entry.is_released = !has_copies && record.base_stamp.empty() && context_.location != OutputLocation::local;
+      entry.is_released = !has_copies && record.base_stamp.empty();
       const VersionPointer& version = versions.emplace_back(catalog_.add_version(target, std::move(entry), has_copies));
       if (!has_copies) catalog_.mark_placed(*version);
       if (!record.base_stamp.empty() && has_copies) history_bases.push_back(version);

@@ -51,6 +51,11 @@ bool OutputReplicator::find_pending_outputs(ReplicatedStore& store, std::uint64_
   }
   for (auto& [version, path] : catalog_.list_released_versions(position, has_new_agent)) {
     if (!is_refuted(path, version->target)) continue;
+    // `reprise collect` has released it, and may have put it on any machine.
+    if (context_.location == OutputLocation::local) {
+      if (!is_absent(*version, false)) pending_versions_.push_back(std::move(version));
+      continue;
+    }
     const bool is_of_epoch = !resume_record || version->position >= resume_record->id.position;
     is_outdated |= is_of_epoch;
     const bool is_held = is_of_epoch || version->position < context_.options.held_output_position;
