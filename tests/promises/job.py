@@ -25,12 +25,12 @@ class Job:
         self.is_abandoned = False  # It was stopped for good, and a branch follows.
         self.kind = "start"
         self.origin: SequentialModel | None = None  # The job whose files the run of this job has started with.
-        self.first_new_step = first_step  # An earlier job has executed the steps before it.
+        self.first_new_step = first_step  # An earlier job has executed all steps before it.
         self.first_allowed_position = 0  # The job resumes from this checkpoint or a later one.
         if previous and previous.lineage[0] != first_step:
             self.kind, self.origin = "hot start", previous.model
         elif previous and previous.lineage[1] != branch:
-            self.kind, self.origin, self.first_new_step = "branch", previous.origin, branch_step + 1
+            self.kind, self.origin, self.first_new_step = "branch", previous.origin, branch_step
             self.first_allowed_position = min(previous.model.checkpoint_positions, default=0)
             previous.is_abandoned = not any(get_events(previous.record.programs, "finish"))
         elif previous:
@@ -47,7 +47,7 @@ class Job:
         while self.model.step in self.step_calls:
             self.model.run_step(self.step_calls[self.model.step])
             if self.model.step == self.first_new_step:
-                self.first_new_position = len(self.model.task_digests)
+                self.first_new_position = max(len(self.model.task_digests), self.first_allowed_position)
                 self.first_new_line = len(self.model.printed_lines)
         if partial_calls := [calls for _, (step, calls) in get_events(record.programs, "partial_step")
                              if step == self.model.step]:
