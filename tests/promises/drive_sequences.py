@@ -7,7 +7,6 @@ import functools
 import itertools
 import random
 import shutil
-import subprocess
 import signal
 import sys
 import tempfile
@@ -48,15 +47,6 @@ class MachineDriver(drive_membership.Driver):
         self.members = [machine for machine in self.members if machine not in machines]
         for machine in machines:
             machine.erase_disk()
-
-    def wait_for_client(self, client: subprocess.Popen[bytes]) -> None:
-        """A drain must report the final store of an earlier job. All other files are still required without it."""
-        def has_needed_disk() -> bool:
-            return self.pool.job_index > 0 and self.update_status() and any(
-                "needed_files" in node for node in self.status["nodes"])
-
-        self.require(lambda: client.poll() == 0 or (client.poll() == 1 and has_needed_disk()),
-                     "the exit status 0 of reprise drain or resize, or 1 for the files of an earlier job")
 
     def get_rank(self, machine: Machine) -> int | None:
         return next((node["rank"] for node in self.status["nodes"] if node["index"] == machine.get_node_index()), None)

@@ -16,6 +16,14 @@ inline double get_unix_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+/// Opens `path` without the C library, whose syscall() also goes through the file layer. Returns a descriptor, or the
+/// negated error number.
+inline int open_directly(const char* path, int flags) {
+  long result = SYS_open;
+  asm volatile("syscall" : "+a"(result) : "D"(path), "S"(long{flags}), "d"(0644L) : "rcx", "r11", "memory");
+  return static_cast<int>(result);
+}
+
 /// This process's file of JSON lines. Each event is one unbuffered append, so threads may share it and SIGKILL loses
 /// none.
 class EventLog {
@@ -24,8 +32,9 @@ class EventLog {
     const auto path = directory / ("program-" + std::to_string(get_unix_time()) + "-job" + std::to_string(job) + "-" +
                                    std::to_string(getpid()) + ".jsonl");
     // Through the C library, only rank 0 would create a real file.
-    descriptor_ = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
-    if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());
+    descriptor_ = open_directly(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC);
+    if (descriptor_ < 0)
+      throw std::system_error(-descriptor_, std::generic_category(), "cannot create " + path.string());
     append_event({"start", get_unix_time()});
   }
   ~EventLog() { close(descriptor_); }
