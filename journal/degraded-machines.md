@@ -88,12 +88,19 @@ it is excluded. They are not excluded themselves, so that costs two restarts and
 - **A checkpoint with only the own copy,** which the next epoch replicates, would leave the load: 3.4 s at best. But a program treats the checkpoint that it resumes from as acknowledged: for printed lines, the copies
   of outputs, and histories. A failure before the replication would have to go back behind it. That needs a design and a tester, so it was not begun.
 
+## Later work
+
+[The handover](provisional-handover.md), [slow holders of copies](slow-holders.md), [the coordinator's link](coordinator-link-faults.md) and [untested spares](untested-spares.md) have their own entries.
+
+On 205 machines, a cut between two domains took 15 s to detect: 10 s until the connection timed out, and 5 s for a possible report of a crash. The agents have had those 10 s too, so the second wait is now 2 s. A shorter timeout
+for connections was rejected, since a pause that the adaptive timeout tolerates would then restart the run.
+
+The status names a program that starts late (`status-late-start-is-not-named`). It has no deadline. The other ranks' start times were to be the comparison, but in a recovery they may be standbys that start in milliseconds, while a new
+process rightly needs minutes, and a restart would only begin that again.
+
 ## Next
 
-1. Nothing here has run on separate machines. The thresholds of the link test assume round trips below 8 ms.
-2. The handover above.
-3. A start that never ends for another reason than a file system has no deadline, since it looks like a long set-up. The other ranks' start times would be the comparison.
-4. The older special cases stay, because the link test does not cover them. `excluded_nodes` handles one cut link, which passes the tests with the other partners, and local runs. `Coordinator::choose_suspect`
-   handles a coordinator whose epochs end before a verdict. As kinds of `Degradation`, they would at least get a test before their return.
-5. An idle spare with a slow link is found only once it has a rank. A test before the promotion would save that restart.
-6. Ranks 1 and 2 still depose a coordinator that only they cannot hear, because they start the succession themselves. A child that leaves a flapping coordinator loses its rank to a spare (seed 7038).
+1. A spare that has been idle from the start is found to have a slow link only once it has a rank.
+2. The older special cases stay, because the link test does not cover them. `excluded_nodes` handles one cut link, which passes the tests with the other partners, local runs and full disks. `Coordinator::choose_suspect`
+   handles a coordinator whose epochs end before a verdict, and before any neighbour has ended a silence. As kinds of `Degradation`, they would get a test before their return, but each needs a test of its own, so no code would go.
+3. A commit waits for the record's fsync on every active node.

@@ -90,8 +90,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, 
                                    terminating_nodes, failed_metadata_store_members, storage_status, storage_progress,
                                    is_all_standing_by, standby_state, unfitness, is_shared_state_visible, sharing,
                                    directory_hash, is_output_holder, sole_files, saved_membership_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, heartbeat_age, health, epoch, heartbeat_time, progress, report,
-                                   heartbeat_delay, checkpoint_cost, load_percents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, starting_count, starting_node, heartbeat_age, health, epoch,
+                                   heartbeat_time, progress, report, heartbeat_delay, checkpoint_cost, load_percents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)

@@ -51,6 +51,8 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
     progress.storage_status = other.storage_status;
   if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
+  if (part.starting_count != 0) total.starting_node = part.starting_node;
+  total.starting_count += part.starting_count;
   total.checkpoint_cost += part.checkpoint_cost;
   std::ranges::copy(part.load_percents, std::back_inserter(total.load_percents));
   merge_reports(total.report, part.report);
@@ -500,6 +502,8 @@ SubtreeState EpochMember::aggregate_subtree() const {
     total.progress.failed_metadata_store_members = {*name};
   if (program_) {
     program_->fill_progress(total.progress);
+    total.starting_count = total.progress.is_all_running ? 0 : 1;
+    total.starting_node = node_.config.id;
     total.report = program_->get_run_report();
     total.checkpoint_cost = program_->get_checkpoint_cost();
     if (const std::int32_t load = program_->get_node_report().load_percent; load >= 0)

@@ -564,6 +564,8 @@ struct SubtreeState {
   std::vector<std::pair<NodeId, std::int32_t>> load_percents{};  ///< Of the active nodes that know theirs.
   Duration heartbeat_age{0};                                     ///< The time since the arrival of that Heartbeat.
   HealthReport health{};
+  std::uint32_t starting_count = 0;  ///< Of the programs that are still in their set-up or fast-forward.
+  NodeId starting_node = 0;          ///< One of them.
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {

@@ -47,6 +47,18 @@ std::string NodeExcluder::describe_symptom(NodeId node, const std::string& descr
   return fmt::format("{} is degraded: {}", node_.describe(node), description);
 }
 
+// A late program may be a new process among standbys, so no deadline would be safe.
+std::string NodeExcluder::describe_late_start(const SubtreeState& total) {
+  const bool is_majority_running = total.starting_count <= member_.get_active_nodes().size() / 2;
+  majority_start_time_ =
+      is_majority_running ? std::optional(majority_start_time_.value_or(node_.get_time())) : std::nullopt;
+  if (total.starting_count == 0 || !majority_start_time_ ||
+      node_.get_time() - *majority_start_time_ < measurement_delay)
+    return "";
+  return fmt::format("waiting for the set-up or the fast-forward of the program on {}{}",
+                     node_.describe(total.starting_node), total.starting_count > 1 ? " and on other nodes" : "");
+}
+
 HealthEvidence NodeExcluder::collect_evidence(const SubtreeState& total) const {
   const auto& degraded_nodes = state_.history.degraded_nodes;
   HealthEvidence evidence{total.health, {}, {}, list_available_spares(state_).size()};
@@ -160,12 +172,14 @@ void NodeExcluder::handle_tick(const SubtreeState& total) {
   update_slow_disks(evidence);
   degraded_spares_ = list_degraded_spares(node_.config, evidence);
   stop_obstacle_.clear();
-  if (evidence.report.symptoms.empty() && state_.history.degraded_nodes.empty() && state_.degradation_message.empty())
+  const std::string late_start = describe_late_start(total);
+  if (late_start.empty() && evidence.report.symptoms.empty() && state_.history.degraded_nodes.empty() &&
+      state_.degradation_message.empty())
     return;
   EpochState state = state_;
   exclude_culprits(evidence, total.progress.is_all_running, state.history);
   update_exclusions(evidence, state.history);
-  state.degradation_message.clear();
+  state.degradation_message = late_start;
   for (const Symptom& symptom : total.health.symptoms) {
     if (!symptom.is_confirmed() || !stop_obstacle_.empty()) continue;
     if (symptom.kind == Degradation::slow_disk && !evidence.is_checkpoint_overdue) continue;

@@ -33,6 +33,8 @@ class NodeExcluder {
   void exclude_culprits(const HealthEvidence& evidence, bool is_running, RunHistory& history);
   /// Starts the back-off of new exclusions, and ends those whose nodes have passed their tests.
   void update_exclusions(const HealthEvidence& evidence, RunHistory& history);
+  /// Names a program that has not started long after most others, or returns an empty string.
+  std::string describe_late_start(const SubtreeState& total);
   [[nodiscard]] std::string describe_symptom(NodeId node, const std::string& description) const;
 
   Node& node_;
@@ -43,6 +45,7 @@ class NodeExcluder {
   std::uint64_t task_position_ = 0;
   std::optional<Duration> checkpoint_start_time_;
   std::optional<Duration> handover_deadline_;
+  std::optional<Duration> majority_start_time_;     ///< Since when at least half of the programs have been running.
   Duration next_link_test_time_ = Duration::min();  ///< Of all nodes.
   std::map<NodeId, std::string> degraded_spares_;   ///< See list_degraded_spares().
   std::string stop_obstacle_;

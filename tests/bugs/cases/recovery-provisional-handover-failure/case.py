@@ -23,7 +23,7 @@ SYNC_TABLE = Path("/dev/shm/sync-microseconds")
 
 
 def check_files(scenario: Scenario) -> Verdict:
-    command = [scenario.build_program("renaming_model.cpp"), 3000]
+    command = [scenario.build_program("renaming_model.cpp"), 1200]
     library = scenario.build_program("slow_disk.c", "-shared", "-fPIC", is_linked_with_reprise=False)
     fast_mode_path = scenario.directory / "fast"
     os.environ["REPRISE_DIRECT_PATHS"] = str(fast_mode_path)
