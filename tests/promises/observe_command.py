@@ -27,7 +27,7 @@ PIPE_CAPACITY_BYTES = 65536
 def list_handovers(log_path: Path) -> list[int]:
     """Returns the position of each handover in the standard error of a command."""
     text = log_path.read_text(errors="replace")
-    return [int(position) for position in re.findall(r"at the checkpoint at task (\d+), ", text)]
+    return [int(position) for position in re.findall(r"at the (?:provisional )?checkpoint at task (\d+), ", text)]
 
 
 class Observer:
