@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 
-from harness.processes import wait_for_all, wait_until
+from harness.processes import wait_for_all
 from harness.runs import Cluster
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
