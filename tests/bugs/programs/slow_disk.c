@@ -8,10 +8,11 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "open_directly.h"
+
 int fsync(int descriptor) {
   const char* machine_index = getenv("MACHINE_INDEX");
-  const int table =
-      machine_index ? (int)syscall(SYS_openat, AT_FDCWD, "/dev/shm/sync-microseconds", O_RDWR | O_CLOEXEC) : -1;
+  const int table = machine_index ? open_directly("/dev/shm/sync-microseconds", O_RDWR | O_CLOEXEC) : -1;
   if (table >= 0) {
     struct flock lock = {.l_type = F_WRLCK, .l_start = 4 * atoi(machine_index), .l_len = 4};
     uint32_t microseconds = 0;

@@ -15,6 +15,8 @@
 #include <reprise/reprise.hpp>
 #include <vector>
 
+#include "open_directly.h"
+
 using Value = std::uint64_t;
 const volatile std::uint32_t* task_microseconds = nullptr;
 
@@ -38,7 +40,7 @@ Value hash_tile(reprise::Read<Value> tile) {
 
 int main(int argument_count, char** arguments) {
   if (const char* machine_index = std::getenv("MACHINE_INDEX")) {
-    const int descriptor = syscall(SYS_openat, AT_FDCWD, "/dev/shm/task-microseconds", O_RDONLY);  // Not an input file.
+    const int descriptor = open_directly("/dev/shm/task-microseconds", O_RDONLY);  // Not an input file.
     task_microseconds = static_cast<std::uint32_t*>(mmap(nullptr, 4096, PROT_READ, MAP_SHARED, descriptor, 0)) +
                         std::atoi(machine_index);
     close(descriptor);

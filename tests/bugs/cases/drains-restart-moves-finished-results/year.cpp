@@ -9,8 +9,10 @@
 #include <reprise/reprise.hpp>
 #include <string>
 
+#include "../../programs/open_directly.h"
+
 void sleep_by_table(int index) {
-  static const long table = syscall(SYS_openat, AT_FDCWD, "/dev/shm/microseconds", O_RDONLY | O_CLOEXEC);
+  static const long table = open_directly("/dev/shm/microseconds", O_RDONLY | O_CLOEXEC);
   std::uint32_t microseconds = 0;
   if (syscall(SYS_pread64, table, &microseconds, 4, 4 * index) == 4) usleep(microseconds);
 }

@@ -10,8 +10,10 @@
 #include <reprise/reprise.hpp>
 #include <string>
 
+#include "../../programs/open_directly.h"
+
 std::int64_t advance_tile(reprise::ReadWrite<std::int64_t> tile) {
-  static const long table = syscall(SYS_openat, AT_FDCWD, "/dev/shm/task-microseconds", O_RDONLY | O_CLOEXEC);
+  static const long table = open_directly("/dev/shm/task-microseconds", O_RDONLY | O_CLOEXEC);
   std::uint32_t microseconds = 0;
   if (syscall(SYS_pread64, table, &microseconds, 4, 0) == 4) usleep(microseconds);
   return tile[0] = (tile[0] * 31 + 7) % 1000003;
