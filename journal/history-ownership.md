@@ -37,6 +37,14 @@ A repeat that looks into its history must not see later records. Hiding them by 
 
 The seeded campaign `records-campaign` found the first two, and a model acting as a tester the others.
 
-## Not done
+## Records that stay hidden after a kill
 
-On separate disks, the catalog still has an entry for each record until the run succeeds, so checkpoints, drains and restarts of an unfinished run grow with the history.
+If all processes are killed while later records wait beside the store, readers lack them until the next resume (`Bugs.leads-killed-repeat-leaves-records-hidden`).
+
+| Attempt | Result |
+| --- | --- |
+| Hide them by the shape alone | Their chunks reached the program's copies |
+| Stop instead of hiding more than a final record | Built. It stopped the valid extension of `ownership-failed-extension-hides-records`, which falls back to an earlier checkpoint, so it was reverted |
+
+The program and outside readers use one path, so no content of the real store is right for both. A fix must give the program a private version of the store in the file layer, on all nodes. That was not built.
+[growth-of-histories-and-forcing.md](growth-of-histories-and-forcing.md) has the cost of a long history.

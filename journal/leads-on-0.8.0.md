@@ -39,7 +39,7 @@ Models acting as testers noted these while the fixes of 0.8.0 were landing, and 
 | Lines with one machine's differing forcing are printed before the stop | Since fixed: see [bug-forcing-differs-between-machines.md](bug-forcing-differs-between-machines.md) | `differing-forcing-prints-lines-before-stop` |
 | A fill value within a cell's samples | Since fixed: see [means-and-missing-values.md](means-and-missing-values.md) | `mean-averages-fill-value-within-range` |
 | Hidden records after a kill of all processes | They return with the next resume. Hiding by the shape alone has [failed before](history-ownership.md) | `killed-repeat-leaves-records-hidden` |
-| A square grid's dimensions in the other order | Axes have no names, so the call equals a right one | `square-grid-is-transposed` |
+| A square grid's dimensions in the other order | [No fix exists](open-wrong-answers-of-stores.md) | `square-grid-is-transposed` |
 | OpenBLAS threads keep old floating-point modes | Not tried: the test machine has the reference BLAS | |
 | A resize waits for a whole fast-forward, or for a host whose port is taken. A refused one leaves `requested_active_count` raised | See [bug-small-faults-of-membership.md](bug-small-faults-of-membership.md) | |
 | An extension or branch that is stopped before its first checkpoint repeats lines at the next resume | Fixed; see there too | |
