@@ -167,10 +167,12 @@ class Agent {
            invitation.directory_hash != 0 && invitation.directory_hash != node_.hash_directories();
   }
 
-  /// Whether this epoch has begun on empty disks, before `invitation` could tell them of their run.
+  /// Whether this epoch has begun on empty disks, before `invitation` could tell them of their run. Both runs may
+  /// invite each other, so only the younger one yields.
   [[nodiscard]] bool is_second_run(const Redirect& invitation) {
     return find_participation() != nullptr && !config_.has_launcher && !config_.is_resume && !config_.is_overwrite &&
-           is_other_run(invitation.run_id) && invitation.argument_hash == config_.argument_hash;
+           is_other_run(invitation.run_id) && invitation.argument_hash == config_.argument_hash &&
+           invitation.run_time > node_.get_run_time().value_or(Duration::max());
   }
 
   void end_second_run(const Redirect& invitation) {

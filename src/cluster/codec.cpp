@@ -58,7 +58,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_prog
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinAck, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRefusal, message, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash, directory_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator, added_nodes, run_id, argument_hash, directory_hash, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, link_ends, failed_epoch, is_viable, command_end, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedExits, nodes, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, unreachable_nodes, exits, incarnation, is_current, is_resume,

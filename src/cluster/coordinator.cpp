@@ -197,7 +197,8 @@ void Coordinator::invite_absent_nodes() {
     const auto directory_hash = history.directory_hashes.find(node);
     node_.peers.send(
         node, Redirect{node_.config.id, history.membership.added_nodes, history.run_id, node_.config.argument_hash,
-                       directory_hash != history.directory_hashes.end() ? directory_hash->second : 0});
+                       directory_hash != history.directory_hashes.end() ? directory_hash->second : 0,
+                       node_.get_run_time().value_or(Duration::zero())});
   }
 }
 

@@ -348,6 +348,7 @@ struct Redirect {
   std::string run_id{};                ///< Set if it answers no message. It then applies only to a node of that run.
   std::uint64_t argument_hash = 0;     ///< With `run_id`: identifies the run to a node that has no state.
   std::uint64_t directory_hash = 0;    ///< With `run_id`: that of the recipient's drained agent, or 0.
+  Duration run_time{0};                ///< With `run_id`: see Node::get_run_time().
 };
 /// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
 struct Probe {
