@@ -30,6 +30,8 @@
 #include <regex>
 #include <reprise/reprise.hpp>
 
+#include "../bugs/programs/direct_calls.h"
+
 namespace {
 
 std::int64_t global_file_size = 0;
@@ -135,9 +137,9 @@ class ActionProgram {
     } else if (name == "checkpoint") {
       runtime_.wait(argument.empty() ? runtime_.request_checkpoint() : runtime_.request_checkpoint(argument));
     } else if (name == "gate") {
-      syscall(SYS_mkdirat, AT_FDCWD, (argument + "-reached").c_str(), 0700);
+      create_directory_directly((argument + "-reached").c_str());
       while (syscall(SYS_faccessat, AT_FDCWD, argument.c_str(), F_OK) != 0) usleep(10'000);
-    } else if (name == "crash" && syscall(SYS_mkdirat, AT_FDCWD, argument.c_str(), 0700) == 0) {
+    } else if (name == "crash" && create_directory_directly(argument.c_str()) == 0) {
       raise(SIGKILL);
     }
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -10,18 +9,12 @@
 #include <string>
 #include <system_error>
 
+#include "../bugs/programs/direct_calls.h"
+
 namespace promises {
 
 inline double get_unix_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
-/// Opens `path` without the C library, whose syscall() also goes through the file layer. Returns a descriptor, or the
-/// negated error number.
-inline int open_directly(const char* path, int flags) {
-  long result = SYS_open;
-  asm volatile("syscall" : "+a"(result) : "D"(path), "S"(long{flags}), "d"(0644L) : "rcx", "r11", "memory");
-  return static_cast<int>(result);
 }
 
 /// This process's file of JSON lines. Each event is one unbuffered append, so threads may share it and SIGKILL loses

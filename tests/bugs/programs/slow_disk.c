@@ -8,7 +8,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "open_directly.h"
+#include "direct_calls.h"
 
 int fsync(int descriptor) {
   const char* machine_index = getenv("MACHINE_INDEX");

@@ -15,7 +15,7 @@
 #include <reprise/reprise.hpp>
 #include <vector>
 
-#include "open_directly.h"
+#include "direct_calls.h"
 
 using Value = std::uint64_t;
 const volatile std::uint32_t* task_microseconds = nullptr;

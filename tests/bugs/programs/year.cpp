@@ -9,7 +9,7 @@
 #include <reprise/reprise.hpp>
 #include <string>
 
-#include "open_directly.h"
+#include "direct_calls.h"
 
 void sleep_by_table(int index) {
   static const long table = open_directly("/dev/shm/microseconds", O_RDONLY | O_CLOEXEC);

@@ -9,7 +9,7 @@
 #include <reprise/reprise.hpp>
 #include <string>
 
-#include "../../programs/open_directly.h"
+#include "../../programs/direct_calls.h"
 
 void sleep_by_table(int index) {
   static const long table = open_directly("/dev/shm/microseconds", O_RDONLY | O_CLOEXEC);

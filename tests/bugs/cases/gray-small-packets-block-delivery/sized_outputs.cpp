@@ -10,7 +10,7 @@
 #include <reprise/reprise.hpp>
 #include <string>
 
-#include "../../programs/open_directly.h"
+#include "../../programs/direct_calls.h"
 
 std::int64_t advance_tile(reprise::ReadWrite<std::int64_t> tile) {
   static const long table = open_directly("/dev/shm/task-microseconds", O_RDONLY | O_CLOEXEC);
