@@ -23,12 +23,20 @@ reads a copy of that prefix, and its descriptors then move to the real file. Kee
 **One machine.** All nodes read all logs, so repeated code misses an added file up to the position, and the attempt, at which it last missed it. The first version accepted any file at that position, which
 limits-recovery-trusts-lookup-of-slower-node refuted. Two changes of inputs-recovery-repeats-look-ups now expect the exact result instead of a stop.
 
+**Mistakes of the first fix,** found by a model acting as a tester:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| inputs-awaited-directory-hangs-recovery, inputs-bounded-wait-takes-default | A miss is recorded at the first absent directory or link, and only the whole path was recorded as found | Passing through such an entry finds it |
+| inputs-size-of-grown-file-differs | `stat` by path, and `sendfile` with an offset, were no use of the new data | They are. So is a test for the file, which makes the same call |
+| inputs-follower-reads-appended-data, which is older | A follower's descriptor precedes the growth, and is on the real file | Such a follower is restarted instead of promoted |
+
 **Cost.** The note, one more system call for a seek in a file of `main`, and a mark for each of the first 1,000 paths that the tasks of a process miss.
 
 **Still refused,** each only if the change falls between the last checkpoints and the failure (inputs-open-file-grows-after-checkpoint):
 
 | Change | Reason |
 | --- | --- |
-| An open input grows, or one that was first read after the checkpoint | The first run may have met its end after the checkpoint, and printed lines from that. Reads of a C stream are not visible, so the repeat cannot stop only there |
+| An open input grows, or one that was first read after the checkpoint | The first run may have met its end after the checkpoint, and printed lines from that. A stop at the next read from that descriptor was not built |
 | On several machines, a file appears that code has missed or listed since the checkpoint | A spare would see it. The survivors cannot know how far a lost rank 0 had come |
 | On separate disks, a task uses any file that has appeared | The marks of the lost machine are gone. Accepting it once all repeated lines are printed was considered: it would also accept an input that the user has replaced after its use |

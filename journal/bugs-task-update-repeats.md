@@ -57,7 +57,7 @@ Any file above 4 MiB, or with a lock, still had its updates repeated silently.
 a change out of order or a later change by something else only prevents the restoration, and the stop then applies. The read lease and the notes for scratch files are gone. The copies of a node share
 256 MiB. A mark tells other nodes that a task has read the file.
 
-**Cost.** A `rename` in the journal for each update. Updates in place or under a lock now stop a recovery even if they are idempotent, and so do writes through a mapping or a C stream, whose reads are not visible.
+**Cost.** A `rename` in the journal for each update. Updates in place or under a lock now stop a recovery even if they are idempotent, and so do writes through a mapping, whose reads are not visible.
 With 0.7.0 they stopped it too, as a changed input, once a checkpoint had followed their first read. Three cases that expected a restoration or a repeat now expect the stop: appends-task-update-in-place-repeats,
 updates-locked-file-keeps-other-rows and the tester's updates-lock-of-command-is-ignored. updates-large-file-repeats and updates-task-files-are-exact now replace their files. The update in place of the former moved to updates-uncopied-file-stops-repeat.
 

@@ -8,6 +8,7 @@ namespace reprise::files {
 enum class Separation : int { shared_lock = 1 << 28, exclusive_lock = 2 << 28, attributes = 3 << 28 };
 inline constexpr int separation_mask = 3 << 28;
 /// In the same `flags`: the program may never write, so the descriptor stays deferred if its file has no path.
+/// For Operation::record_read, it may never read.
 inline constexpr int precaution_flag = 1 << 30;
 /// In the same `flags`: the caller takes or releases a record lock for reading.
 inline constexpr int read_lock_flag = 1 << 27;

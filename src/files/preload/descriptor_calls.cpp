@@ -43,20 +43,25 @@ bool update_deferred_descriptor(Operation operation, int descriptor, int extra_f
   return true;
 }
 
-void report_first_read(int descriptor) {
+bool is_unread(int descriptor) {
+  return DescriptorTable<bool>::contains(descriptor) && is_read_watched[descriptor].load(std::memory_order_relaxed);
+}
+
+void prepare_read(int descriptor) {
   follow_replacements();
-  if (!DescriptorTable<bool>::contains(descriptor) || !is_read_watched[descriptor].load(std::memory_order_relaxed))
-      [[likely]] {
-    return;
-  }
-  is_read_watched[descriptor] = false;
-  report_read(descriptor);
+  report_first_read(descriptor);
+}
+
+/// `descriptor` is about to be used in a way whose reads the server may learn only after a write.
+void report_possible_read(int descriptor) {
+  follow_replacements();
+  if (is_unread(descriptor)) report_read(descriptor, precaution_flag);
 }
 
 /// Returns the result of `call`, which reads from `descriptor`.
 template <class Call>
 ssize_t call_reading(int descriptor, const Call& call) {
-  report_first_read(descriptor);
+  prepare_read(descriptor);
   const ssize_t result = call();
   check_task_read(descriptor);
   return result;
@@ -89,10 +94,11 @@ auto change_content(int descriptor, int read_only_error, const Call& call) {
 
 /// The same for a `call` that takes the bytes from `source`.
 template <class Call>
-auto transfer_bytes(int source, int descriptor, const Call& call) {
-  report_first_read(source);
+auto transfer_bytes(int source, const off_t* source_offset, int descriptor, const Call& call) {
+  prepare_read(source);
   const auto result = change_content(descriptor, EBADF, call);
   check_task_read(source);
+  if (source_offset != nullptr && result > 0) record_read_end(source, *source_offset);
   return result;
 }
 
@@ -114,8 +120,9 @@ std::uint64_t sum_sizes(const iovec* parts, int part_count) {
 /// The thread that carries out `request` makes calls that cannot be interposed.
 void prepare_request(const aiocb& request, int operation) {
   if (operation == LIO_READ) {
-    report_first_read(request.aio_fildes);
+    prepare_read(request.aio_fildes);
     share_with_task(request.aio_fildes);
+    record_read_end(request.aio_fildes, request.aio_offset + request.aio_nbytes);
   }
   if (operation != LIO_WRITE) return;
   report_task_write(request.aio_fildes);
@@ -126,7 +133,8 @@ void prepare_request(const aiocb& request, int operation) {
 /// Returns the result of `call`, which duplicates `descriptor` as `new_descriptor`, or as any if that is -1.
 template <class Call>
 int duplicate_descriptor(int descriptor, int new_descriptor, const Call& call) {
-  report_first_read(descriptor);
+  // A new program may read its standard input.
+  new_descriptor == STDIN_FILENO ? prepare_read(descriptor) : report_possible_read(descriptor);
   // Standard input stays deferred, also in children, as a descriptor of unknown kind.
   const bool is_input = new_descriptor == STDIN_FILENO && get_descriptor_kind(descriptor).is_deferred;
   if (!is_input) prepare_duplication(descriptor);
@@ -149,6 +157,7 @@ void visit_passed_descriptors(const msghdr* message, void (*visit)(int)) {
 
 void register_duplicate(int descriptor, int duplicate) {
   set_descriptor_kind(duplicate, get_descriptor_kind(descriptor));
+  if (DescriptorTable<bool>::contains(duplicate)) is_read_watched[duplicate] = is_unread(descriptor);
   if (duplicate != descriptor) unwatch_later_tasks(duplicate);
 }
 
@@ -177,13 +186,20 @@ void watch_first_read(int descriptor, bool is_watched) {
   }
 }
 
-void report_read(int descriptor) {
+void report_read(int descriptor, int extra_flags) {
   // A lock or a write may have made the descriptor writable already.
   if (const DescriptorKind kind = get_descriptor_kind(descriptor); kind.is_from_task && !kind.is_deferred) {
-    const ServerCall reply(Operation::record_read, {descriptor});
+    const ServerCall reply(Operation::record_read, {descriptor}, extra_flags);
   } else {
-    update_deferred_descriptor(Operation::record_read, descriptor);
+    update_deferred_descriptor(Operation::record_read, descriptor, extra_flags);
   }
+}
+
+void report_first_read(int descriptor) {
+  if (!is_unread(descriptor)) [[likely]]
+    return;
+  is_read_watched[descriptor] = false;
+  report_read(descriptor);
 }
 
 bool make_writable(int descriptor, int extra_flags) {
@@ -294,7 +310,7 @@ REPRISE_ALIAS(lio_listio64, lio_listio);
 ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                unsigned flags) {
   share_with_task(source);  // A pipe or a socket gets references to the pages, which show later writes.
-  return transfer_bytes(source, destination, [&] {
+  return transfer_bytes(source, source_offset, destination, [&] {
     return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags);
   });
 }
@@ -312,7 +328,8 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   if (request != FICLONE && request != FICLONERANGE) return call();
   const auto source = static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
                                                           : static_cast<file_clone_range*>(argument)->src_fd);
-  return transfer_bytes(source, descriptor, call);
+  record_read_end(source, unknown_size);
+  return transfer_bytes(source, nullptr, descriptor, call);
 }
 
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
@@ -339,13 +356,14 @@ ssize_t recvmsg(int socket, msghdr* message, int flags) {
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
   share_with_task(source);
-  return transfer_bytes(source, destination, [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
+  return transfer_bytes(source, offset, destination,
+                        [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }
 REPRISE_ALIAS(sendfile64, sendfile);
 
 ssize_t copy_file_range(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                         unsigned flags) {
-  return transfer_bytes(source, destination, [&] {
+  return transfer_bytes(source, source_offset, destination, [&] {
     return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
   });
 }
@@ -420,7 +438,7 @@ int dup3(int descriptor, int new_descriptor, int flags) noexcept {
 }
 
 void* mmap(void* address, size_t length, int protection, int flags, int descriptor, off_t offset) noexcept {
-  report_first_read(descriptor);
+  prepare_read(descriptor);
   const auto map_file = [&] { return REPRISE_NEXT(mmap)(address, length, protection, flags, descriptor, offset); };
   void* result = map_file();
   if (result == MAP_FAILED && errno == EACCES && make_writable(descriptor)) result = map_file();
@@ -438,7 +456,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
 REPRISE_ALIAS(mmap64, mmap);
 
 FILE* fdopen(int descriptor, const char* mode) noexcept {
-  report_first_read(descriptor);
+  report_possible_read(descriptor);
   if (std::strpbrk(mode, "wa+") != nullptr) make_writable(descriptor);
   return REPRISE_NEXT(fdopen)(descriptor, mode);
 }

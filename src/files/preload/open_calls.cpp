@@ -88,7 +88,7 @@ int take_stream_descriptor(ServerCall& reply, int flags) {
   const int descriptor = take_descriptor(reply, flags);
   if (descriptor < 0) return -1;
   if (reply.outcome == Outcome::deferred) {
-    report_read(descriptor);
+    report_read(descriptor, precaution_flag);
     make_writable(descriptor);
   }
   if ((flags & (O_APPEND | O_ACCMODE)) == (O_APPEND | O_WRONLY)) lseek(descriptor, 0, SEEK_END);

@@ -124,8 +124,10 @@ int open_cached_file(const char* path, int flags);
 /// `reply` has a location: see Operation::open. `request_time` is a result of get_milliseconds().
 void add_cached_file(const char* path, const ReceivedReply& reply, std::uint64_t request_time);
 
-/// Tells the server that the program reads from the deferred `descriptor`.
-void report_read(int descriptor);
+/// Tells the server that the program reads from the deferred `descriptor`. With precaution_flag, it may.
+void report_read(int descriptor, int extra_flags = 0);
+/// Calls that once for a watched descriptor.
+void report_first_read(int descriptor);
 /// Sets whether report_read() precedes the next read from `descriptor`.
 void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.

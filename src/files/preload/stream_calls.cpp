@@ -70,6 +70,7 @@ std::uint64_t measure_text(std::FILE* stream, const char* format, va_list argume
 template <class Function, class... Arguments>
 auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
   follow_replacements();
+  report_first_read(stream->_fileno);
   const auto result = function(arguments...);
   check_task_read(stream->_fileno);
   follow_replacements();
@@ -80,6 +81,7 @@ auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
 template <SymbolName Name>
 int read_character(std::FILE* stream) {
   const auto function = reinterpret_cast<int (*)(std::FILE*)>(NextSymbol<Name>::get_address());
+  report_first_read(stream->_fileno);  // A seek may have filled the buffer.
   return stream->_IO_read_ptr < stream->_IO_read_end ? function(stream) : read_stream(stream, function, stream);
 }
 

@@ -5,11 +5,6 @@
 
 namespace reprise::files {
 
-/// The process has seen a file that has since been corrected, so a recovery must replace the process.
-struct RestartError : Error {
-  using Error::Error;
-};
-
 /// The program modifies a copy of an original or an output, since other nodes may still be reading its inode. This
 /// class makes the copy stand for that inode: for the links, descriptors and mappings of the program, and on other
 /// machines.

@@ -84,6 +84,10 @@ void repeat_listing(FileView& view, const FileState& directory, const Caller& ca
   const auto is_covered = [&](const std::string& name) {
     return original_names.contains(name) || overlay.contains(directory.path + '/' + name);
   };
+  if (role.is_writer() && std::ranges::any_of(original_names, [&](const std::string& name) {
+        return overlay.contains(directory.path + '/' + name);
+      }))
+    view.get_path_notes().record_listed_task_files(directory.path);
   if (role.is_writer() && (first_names == nullptr || !std::ranges::includes(*first_names, original_names) ||
                            !std::ranges::all_of(*first_names, is_covered))) {
     view.get_journal().claim_epoch(role.epoch, role.start_position);
@@ -93,6 +97,13 @@ void repeat_listing(FileView& view, const FileState& directory, const Caller& ca
   for (const std::string& name : original_names) {
     const bool is_module = has_modules && (is_python_entry(name) || role.is_changed_input_accepted);
     if (!first_names->contains(name) && !holds_changes(name) && !is_module) entries.erase(name);
+  }
+  if (view.get_path_notes().has_listed_task_files(directory.path)) {
+    // A later task may have removed one. A use of any missing file is still refused.
+    for (const std::string& name : *first_names) {
+      if (!overlay.contains(directory.path + '/' + name)) entries.try_emplace(name, FileKind::regular);
+    }
+    return;
   }
   if (has_modules) return;  // The importer lists the directory, and does not depend on its other entries.
   for (const std::string& name : *first_names) {

@@ -194,6 +194,7 @@ FileState FileCalls::recall_task_file(FileState file, const Access& access) {
       {FileKind::regular, get_default_mode(FileKind::regular), *size}, file.path, FileSource::original, "", file.path};
   create_placeholder(file.location = editor_.get_private_files().allocate_location(), file);
   static_cast<FileAttributes&>(file) = read_attributes(file.location);
+  file.is_outdated = true;
   return file;
 }
 
@@ -433,7 +434,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (is_direct(file)) return reply_directly(file);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
   if (is_writing(flags) && !is_task(access)) copies_.verify_continued_file(file, flags, access);
-  if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) record_lookup(view_, file, access);
+  if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC))
+    record_lookup(view_, hide_appended_data(file, access), access);
   OpenRoute route = select_route(file, path.ends_with('/'), flags, access);
   // Only a deferred descriptor reports its first read.
   if (route == OpenRoute::task_write && may_only_read(file, flags) &&
@@ -751,7 +753,7 @@ void FileCalls::keep_deferred_files() {
   }
 }
 
-FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, const Access& access) {
+FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, int flags, const Access& access) {
   const auto deferred = deferred_files_.find(read_file_id(descriptor_path));
   if (deferred == deferred_files_.end()) return {};
   FileState file = hide_appended_data(find_open_file(deferred->second, access), access);
@@ -762,7 +764,8 @@ FileReply FileCalls::record_deferred_read(const std::string& descriptor_path, co
     view_.resolve_version(file, false, access);
   }
   file.linked_path = deferred->second.linked_path;
-  if (is_task(access) && is_task_writable(file)) task_updates_.record_read(file, access.caller.position);
+  if (is_task(access) && is_task_writable(file) && (flags & precaution_flag) == 0)
+    task_updates_.record_read(file, access.caller.position);
   if (file.is_versioned() && file.exists()) open_content(record_read(view_, file, access), O_PATH);
   return {};
 }
@@ -856,7 +859,9 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
   if (is_changing && file.source != FileSource::program && !role_.is_writer())
     return {.descriptor = create_memory_file({})};
-  const FileAttributes attributes = attributes_.get_attributes(file);
+  FileAttributes attributes = attributes_.get_attributes(file);
+  if (access.caller.scope == Scope::program)
+    attributes.size = view_.get_task_file_uses().repeat_size(file, access.caller.position);
   const bool may_change = (is_version && file.source == FileSource::original) || (is_program_file && is_task(access));
   return {.descriptor = open_unread_file(file, O_PATH, access),
           .status = {may_change, attributes.mode, attributes.size, attributes.modification_time,
@@ -1122,6 +1127,7 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
     return reply_directly(source, destination);
   }
   if (is_task(access) || is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
+  view_.get_task_file_uses().record_use(source, Dependence::content, access.caller.position);
   record_lookup(view_, destination, access);
   if (destination.exists()) throw_errno(EEXIST);
   if (new_path.ends_with('/')) throw_errno(ENOENT);

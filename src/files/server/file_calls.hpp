@@ -68,7 +68,7 @@ class FileCalls {
   [[nodiscard]] FileStatus get_descriptor_status(const std::string& descriptor_path);
 
   // These do nothing unless `descriptor_path` is that of a deferred descriptor.
-  FileReply record_deferred_read(const std::string& descriptor_path, const Access& access);
+  FileReply record_deferred_read(const std::string& descriptor_path, int flags, const Access& access);
   FileReply make_writable(const std::string& descriptor_path, int flags, const Access& access);
   /// For a checkpoint. Keeps the outputs that the program has open as deferred descriptors, and may read after it.
   void keep_deferred_files();

@@ -407,6 +407,7 @@ void FileServer::apply_next_role() {
   if (const std::scoped_lock lock(command_mutex_); next_role_) {
     has_real_files_ |= role_.is_writer() && editor_.get_change_count() != 0;
     view_.set_role(*std::exchange(next_role_, std::nullopt));
+    has_followed_ |= role_.is_follower;
     has_awaited_outputs_ = false;
   }
 }
@@ -898,7 +899,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   const int flags = request.flags;
   if (request.operation == Operation::record_read || request.operation == Operation::make_writable) {
     const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
-    return request.operation == Operation::record_read ? calls_.record_deferred_read(location, access)
+    return request.operation == Operation::record_read ? calls_.record_deferred_read(location, flags, access)
                                                        : calls_.make_writable(location, flags, access);
   }
   const std::string path = get_absolute_path(request, 0);
@@ -970,6 +971,7 @@ FileReply FileServer::start_execution(const Request& request) try {
                              (role_.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
                              role_.are_outputs_synchronous || (outputs_.has_histories() && options_.may_start_branch);
   if (role_.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
+  if (!role_.is_executing && has_followed_) later_changes_.check_follower();
   if (!role_.is_executing) records_.start_execution();
   if (role_.has_rank_zero && records_.is_resume()) editor_.verify_final_contents();
   if (role_.has_rank_zero && !view_.get_usages().get_entries().empty()) {

@@ -172,6 +172,7 @@ class FileServer {
   std::uint64_t directory_change_position_ = 0;
   std::uint64_t umask_change_position_ = 0;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
+  bool has_followed_ = false;             ///< The process is or was a follower.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.

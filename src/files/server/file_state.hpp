@@ -59,7 +59,7 @@ struct FileState : FileAttributes {
   bool is_remote = false;     ///< An output that this process knows only from the notes and records of the writer.
   bool may_exist_elsewhere = false;  ///< It seems absent, but may be an output that only another machine has.
 
-  bool is_outdated = false;   ///< A task sees the path as at its launch, but the content of that time is gone.
+  bool is_outdated = false;   ///< The caller sees the path as it was at its position, but that content is gone.
   std::string linked_path{};  ///< The path of the call, if it has followed symbolic links, and only original ones.
   VisibleTime visible_time{};
 
@@ -128,6 +128,11 @@ struct LaunchConflictError : Error {
 
 /// A task uses the state of its process or thread in a way that is exact only with ViewRole::has_single_worker.
 struct WorkerConflictError : Error {
+  using Error::Error;
+};
+
+/// The process has seen a file that has since been corrected, so a recovery must replace the process.
+struct RestartError : Error {
   using Error::Error;
 };
 

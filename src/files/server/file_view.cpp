@@ -148,6 +148,10 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     if ((is_direct(entry_path) || is_system_path(whole_path)) && !is_within(options_.working_directory, entry_path))
       return {{}, path.ends_with('/') ? whole_path + '/' : whole_path, FileSource::direct};
     FileState state = resolve_entry(directory, name, access);
+    // A look-up that has failed at this directory or link has recorded it as absent.
+    if (access.caller.scope == Scope::program && (state.is_directory() || state.kind == FileKind::symlink) &&
+        records_.is_missed(state.first_path))
+      record_lookup(*this, state, access);
     if (state.kind != FileKind::symlink || (names.empty() && !should_follow)) {
       states.push_back(std::move(state));
       continue;

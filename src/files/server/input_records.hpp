@@ -101,6 +101,11 @@ class InputRecords {
   void record_part(InputPart part, const std::string& file_path);
   void record_copy(InputPart part, const FileState& file, const std::vector<std::string>& members);
   [[nodiscard]] bool has_own_record(const std::string& path) const { return own_records_.contains(path); }
+  /// Whether code outside tasks in this process has looked for `path`, and has not found it since.
+  [[nodiscard]] bool is_missed(const std::string& path) const {
+    const auto record = own_records_.find(path);
+    return record != own_records_.end() && record->second.is_absent() && !record->second.is_present();
+  }
   /// Needs a call of record_read() for `path`.
   [[nodiscard]] const Fingerprint& get_fingerprint(const std::string& path) const {
     return own_records_.at(path).fingerprint;

@@ -55,6 +55,10 @@ void LaterChanges::record_opening(const FileState& file, const Fingerprint& fing
 }
 
 void LaterChanges::record_lookup(const FileState& file, std::uint64_t position) {
+  // The program may use the new size.
+  if (const auto input = own_evidence_.inputs.find(hash_path(file.first_path));
+      input != own_evidence_.inputs.end() && file.size != input->second.size)
+    check_changed_input(file.first_path, {});
   if (position != 0 || is_package_file(file.first_path)) return;
   if (file.exists()) {
     own_evidence_.missed_paths.erase(hash_path(file.first_path));
@@ -132,6 +136,18 @@ void LaterChanges::continue_reading(const FileState& file, bool can_reopen) {
   if (own_evidence_.inputs.contains(key)) open_times_[file.first_path] = {};
 }
 
+void LaterChanges::check_follower() {
+  for (const auto& [path, open_time] : open_times_) {
+    if (!is_unchanged(read_attributes(path), own_evidence_.inputs.at(hash_path(path)))) changed_paths_.insert(path);
+  }
+  for (const std::string& path : changed_paths_) {
+    if (!view_.get_records().get_repeated_inputs().is_changed_by_run(path)) {
+      throw RestartError(
+          fmt::format("{} has changed while a follower had it open, so the program restarts", view_.format_path(path)));
+    }
+  }
+}
+
 void LaterChanges::check_changed_input(const std::string& path, const std::vector<OpenFile>& open_files) {
   const std::uint64_t key = hash_path(path);
   const FileId id = read_file_id(path);
@@ -152,6 +168,7 @@ void LaterChanges::check_changed_input(const std::string& path, const std::vecto
   own_evidence_.inputs.erase(key);
   excluded_keys_.insert(key);
   open_times_.erase(path);
+  if (!view_.get_role().is_executing) changed_paths_.insert(path);
 }
 
 void LaterChanges::record_closures(const ListOpenFiles& list_open_files) {

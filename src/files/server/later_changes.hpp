@@ -65,6 +65,9 @@ class LaterChanges {
   /// the code after the checkpoint has had the present content.
   void continue_reading(const FileState& file, bool can_reopen);
 
+  /// For a follower that is about to execute. Throws RestartError if it may have read data that the first run has not.
+  void check_follower();
+
   /// Whether record_closures() has any work.
   [[nodiscard]] bool has_open_inputs() const { return !open_times_.empty(); }
   /// Call this about once a second. An input that is closed before it grows needs no further evidence.
@@ -85,6 +88,7 @@ class LaterChanges {
   std::optional<Evidence> evidence_;       ///< From rank 0.
   std::set<std::uint64_t> excluded_keys_;  ///< Of the inputs and directories whose evidence is incomplete.
   std::map<std::uint64_t, ListingKey> next_listings_;
+  std::set<std::string> changed_paths_;  ///< The inputs whose changes the fast-forward may have seen.
   std::size_t name_count_ = 0;
   /// The inputs that the program may have open, with the time of the last opening.
   std::map<std::string, std::chrono::steady_clock::time_point> open_times_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* absence_note_kind = "absent";
 constexpr const char* creation_note_kind = "task-creation";
+constexpr const char* listing_note_kind = "task-listing";
 constexpr const char* rights_note_kind = "rights-change";
 constexpr const char* store_note_kind = "store";
 constexpr const char* time_note_kind = "time";
@@ -51,11 +52,19 @@ bool PathNotes::is_task_directory(const std::string& path) {
 }
 
 void PathNotes::record_task_creation(const FileState& file) {
-  if (file.source == FileSource::original && !file.exists() && view_.get_records().has_own_record(file.path))
+  if (file.source == FileSource::original && !file.exists() && view_.get_records().is_missed(file.path))
     write_note(creation_note_kind, file.path, 1);
 }
 
 bool PathNotes::is_created_by_task(const std::string& path) { return read_note(creation_note_kind, path).has_value(); }
+
+void PathNotes::record_listed_task_files(const std::string& directory) {
+  write_note(listing_note_kind, directory + "/.", 1);
+}
+
+bool PathNotes::has_listed_task_files(const std::string& directory) {
+  return read_note(listing_note_kind, directory + "/.").has_value();
+}
 
 void PathNotes::record_store(const std::string& path) { write_note(store_note_kind, path, view_.get_role().epoch); }
 

@@ -25,6 +25,9 @@ class PathNotes {
   /// A task creates `file`. If the program has missed that, a fast-forward must miss it before it has its checkpoint.
   void record_task_creation(const FileState& file);
   bool is_created_by_task(const std::string& path);
+  /// Code outside tasks has found undeclared files of tasks in a listing of `directory`.
+  void record_listed_task_files(const std::string& directory);
+  bool has_listed_task_files(const std::string& directory);
 
   /// For the writer. A saved store is about to get `path`, where the program has or may have had a directory.
   void record_store(const std::string& path);

@@ -28,8 +28,7 @@ void record_lookup(FileView& view, const FileState& file, const Access& access) 
   if (access.caller.scope == Scope::program && !access.caller.is_untracked) {
     view.get_task_file_uses().record_use(file, Dependence::existence, access.caller.position);
     // A fast-forward hides a file that the program has missed, up to the position at which it has found it.
-    if (file.source == FileSource::task && file.kind == FileKind::regular &&
-        view.get_records().has_own_record(file.path))
+    if (file.source == FileSource::task && file.kind == FileKind::regular && view.get_records().is_missed(file.path))
       view.get_records().record_lookup({file, file.path, FileSource::original, file.path, file.path}, access.caller);
   }
   if (!file.is_versioned() || file.kind == FileKind::fifo || access.caller.scope == Scope::runtime) return;
