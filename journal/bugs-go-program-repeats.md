@@ -20,8 +20,10 @@ Cases: scripts-go-program-repeats, and admin-direct-system-calls-repeat, which s
 
 It would pass the case, miss the programs with threads, and kill some that work today. Avoiding that needs wrappers for every call that sets a mask or a handler, in each process of a run.
 
-**Calls that do reach the C library** (scripts-syscall-function-repeats). `syscall` was not wrapped, although libuv and older tools use it for `statx` and `renameat2`. It now passes the common path calls to their wrappers,
-and makes all others inline, since an allocator may call it before `dlsym` can work. A path below `/proc/self/cwd` or `/proc/self/fd/N` was taken for a system path, and is now relative to that directory.
+**Paths in `/proc`** (scripts-process-directory-repeats). A path below `/proc/self/cwd` or `/proc/self/fd/N` was taken for a system path, and is now relative to that directory.
+
+**A wrapper for `syscall`, which was removed again.** It passed the common path calls to their wrappers, and made all others inline. Its case passed, but over 25 tests of the file layer failed: a dozen test programs use `syscall`
+on purpose, for markers that must outlive a recovery. The manual has always said that such calls are not intercepted, so programs of 0.7.0 may do the same, and would then repeat their crash or wait for ever.
 
 **A second attempt at inline calls.** A seccomp filter can test the address of the instruction, and threads inherit it, so it has neither gap of the dispatch. But it needs `no_new_privs`, which can be set only for programs that are
 known to need it. So the 596 dynamically linked programs of one `/usr/bin` were searched:

@@ -25,9 +25,8 @@ class EventLog {
     const auto path = directory / ("program-" + std::to_string(get_unix_time()) + "-job" + std::to_string(job) + "-" +
                                    std::to_string(getpid()) + ".jsonl");
     // Through the C library, only rank 0 would create a real file.
-    descriptor_ = open_directly(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC);
-    if (descriptor_ < 0)
-      throw std::system_error(-descriptor_, std::generic_category(), "cannot create " + path.string());
+    descriptor_ = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
+    if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());
     append_event({"start", get_unix_time()});
   }
   ~EventLog() { close(descriptor_); }

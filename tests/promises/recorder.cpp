@@ -193,7 +193,7 @@ class Recorder {
   void update_step_count() {
     // Through the C library, the file would be an input of the run.
     const std::string path = options_.record_directory + "/step-count-" + std::to_string(options_.job);
-    const int descriptor = open_directly(path.c_str(), O_RDONLY | O_CLOEXEC);
+    const int descriptor = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return;
     std::array<char, 32> text{};
     const ssize_t size = read(descriptor, text.data(), text.size() - 1);

@@ -36,8 +36,8 @@ int open_cached_file(const char* path, int flags) {
     return -1;
   }
   const int previous_error = errno;
-  const auto descriptor = static_cast<int>(
-      REPRISE_NEXT(syscall)(SYS_openat, AT_FDCWD, entry.location.data(), (flags & ~O_CREAT) | O_CLOEXEC));
+  const auto descriptor =
+      static_cast<int>(syscall(SYS_openat, AT_FDCWD, entry.location.data(), (flags & ~O_CREAT) | O_CLOEXEC));
   if (read_file_id(descriptor) == entry.id && get_milliseconds() < entry.expiry_time) return descriptor;
   syscall(SYS_close, descriptor);
   errno = previous_error;

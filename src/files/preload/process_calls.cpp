@@ -85,7 +85,7 @@ struct InterpreterLine {
 
   explicit InterpreterLine(const char* location) {
     if (syscall(SYS_faccessat, AT_FDCWD, location, X_OK) != 0) return;
-    const long descriptor = REPRISE_NEXT(syscall)(SYS_openat, AT_FDCWD, location, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    const long descriptor = syscall(SYS_openat, AT_FDCWD, location, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     syscall(SYS_read, descriptor, text.data(), text.size() - 1);
     syscall(SYS_close, descriptor);
     if (text[0] != '#' || text[1] != '!') return;

@@ -72,8 +72,7 @@ int SpawnActions::translate_open(Action& action, Resources& resources) const {
   if (reply.is_direct()) {
     path = resources.path = strdup(reply.get_path());
     // A later action may make it the working directory.
-    resources.descriptor =
-        static_cast<int>(REPRISE_NEXT(syscall)(SYS_openat, directory_, path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+    resources.descriptor = static_cast<int>(syscall(SYS_openat, directory_, path, O_PATH | O_DIRECTORY | O_CLOEXEC));
     return path != nullptr ? 0 : ENOMEM;
   }
   if (reply.error != 0) return reply.error;
@@ -94,7 +93,7 @@ int SpawnActions::translate_chdir(Action& action, Resources& resources) {
   action.directory_path = resources.path = strdup(reply.get_path());
   if (resources.path == nullptr) return ENOMEM;
   directory_ = resources.descriptor =
-      static_cast<int>(REPRISE_NEXT(syscall)(SYS_openat, directory_, resources.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+      static_cast<int>(syscall(SYS_openat, directory_, resources.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
   return directory_ >= 0 ? 0 : errno;
 }
 
