@@ -1,4 +1,4 @@
-// Path calls that the file layer does not see, as it does those of syscall(). They return a negated error number.
+// Path calls that the file layer cannot see. They return a negated error number if they fail.
 #pragma once
 
 #include <sys/syscall.h>
