@@ -227,9 +227,9 @@ case now has 14 MiB. The fix costs nothing.
 - Got: 49 MiB in 25,000 steps on every node, or 400 MB at 200,000 steps; the run directory gains about 200 bytes for each.
 - Cause, as the tester read it: src/files/server/view_editor.cpp:124 forgets a removed path only if it was created with O_EXCL.
   `changes`, `usages` and the journal's `versions_` keep all others.
-- Fix: such a file is forgotten like a temporary one, if it has replaced no original and no code has looked the path up before. The case grows by 250 bytes for each step instead of 2,000.
+- Fix: such a file is forgotten like a temporary one, if it has replaced no original and no code has looked the path up before. A run of 76,800 steps stayed at 10.5 MB from step 30,000 on. The journal is now also read in batches.
 - Exceptions: a real file that an earlier writer has left must still be removed, and the names at the position of an abandoned one still identify that.
-- Rejected: forgetting at once. A recurring name such as `restart.tmp` would then add two entries to the journal at each use. The last 1,024 to 2,048 removals stay.
+- Rejected: forgetting at once. A recurring name such as `restart.tmp` would then add two entries to the journal at each use. The last 256 to 512 removals stay.
 - Tests: the case, and `OutputOrderTest.ARecoveryRepeatsTheRemovalOfThousandsOfFiles`.
 - Cost: the forgotten names fill the Bloom filter of temporary names, so rank 0 then records the absence of an original at most new output paths, with an fsync.
 - What remains: the journal's file, and a name that the program tests for, whose answer a repeat needs.

@@ -16,13 +16,14 @@ inline Descriptor create_memory_file(std::string_view bytes) {
   return file;
 }
 
-/// Reads any regular file from `offset` to its end.
-inline std::string read_bytes(const Descriptor& file, std::uint64_t offset = 0) {
+/// Reads any regular file from `offset` to its end, or until it has at least `sufficient_size` bytes.
+inline std::string read_bytes(const Descriptor& file, std::uint64_t offset = 0,
+                              std::size_t sufficient_size = SIZE_MAX) {
   std::string bytes;
   std::array<char, 1 << 14> block;
   while (const ssize_t count =
              check_system_call(pread(file.get(), block.data(), block.size(), offset + bytes.size()), "pread")) {
-    bytes.append(block.data(), count);
+    if (bytes.append(block.data(), count).size() >= sufficient_size) break;
   }
   return bytes;
 }

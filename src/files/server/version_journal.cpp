@@ -199,15 +199,21 @@ void read_entries(const Path& path, std::uint64_t& offset,
                   const std::function<void(const nlohmann::json&)>& handle_entry) {
   // A network file system revalidates its cache when a file is opened.
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const std::string bytes = file.get() < 0 ? "" : read_bytes(file, offset);
-  for (std::string_view rest = bytes; rest.size() >= sizeof(EntryHeader);) {
-    EntryHeader header{};
-    std::memcpy(&header, rest.data(), sizeof header);
-    const std::string_view payload = rest.substr(sizeof header, header.size);
-    if (payload.size() != header.size || XXH3_64bits(payload.data(), payload.size()) != header.checksum) break;
-    handle_entry(decode_message_pack(payload));
-    rest.remove_prefix(sizeof header + payload.size());
-    offset += sizeof header + payload.size();
+  // The file may be far larger than the entries that remain in memory.
+  for (std::size_t batch_size = 1 << 16; file.get() >= 0;) {
+    const std::uint64_t start_offset = offset;
+    const std::string bytes = read_bytes(file, offset, batch_size);
+    for (std::string_view rest = bytes; rest.size() >= sizeof(EntryHeader);) {
+      EntryHeader header{};
+      std::memcpy(&header, rest.data(), sizeof header);
+      const std::string_view payload = rest.substr(sizeof header, header.size);
+      if (payload.size() != header.size || XXH3_64bits(payload.data(), payload.size()) != header.checksum) break;
+      handle_entry(decode_message_pack(payload));
+      rest.remove_prefix(sizeof header + payload.size());
+      offset += sizeof header + payload.size();
+    }
+    if (bytes.size() < batch_size) return;
+    if (offset == start_offset) batch_size *= 2;
   }
 }
 

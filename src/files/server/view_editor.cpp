@@ -17,7 +17,7 @@ namespace reprise::files {
 namespace {
 
 /// Forgetting a name that recurs would add two entries to the journal for each use.
-constexpr std::size_t max_removed_path_count = 1024;
+constexpr std::size_t max_removed_path_count = 256;
 
 std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
   return view.get_note_name(fmt::format("final-{}", epoch), path);
