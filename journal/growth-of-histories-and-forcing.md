@@ -46,3 +46,4 @@ That case takes 0.6 GB (`Bugs.growth-forcing-keeps-whole-chunks`), and decodes a
 ## Campaigns
 
 Seeds 0 to 499 of `records-campaign`, and 1,000 random series in C++, Fortran and Python, all equalled their references before these changes.
+Seeds 0 to 159 passed again after the fixes of renamed histories. With all changes, 200 further sequences and 500 further series passed.
