@@ -24,6 +24,10 @@ constexpr int max_link_test_duration_factor = 5;
 constexpr Duration link_test_pause = 30s;
 /// A link that carries this much is busy, and its queues say nothing about its health.
 constexpr double busy_link_bytes_per_second = 10e6;
+/// A machine that retransmits this many segments in an interval may lose packets. Their share is no measure, since
+/// the kernel's total includes the loopback and tunnels.
+constexpr std::uint64_t min_retransmission_count = 8;
+constexpr Duration retransmission_interval = 1s;
 
 constexpr Duration fast_write_duration = 500ms;
 
@@ -71,8 +75,11 @@ void HealthMonitor::check_link(const std::vector<NodeId>& partners, const Exclus
     const double traffic_rate = static_cast<double>(node_.host.read_link_traffic() - traffic_bytes_) /
                                 to_seconds(std::max<Duration>(now - traffic_time_, 1ms));
     reached_peer_ = result->is_complete ? std::optional(result->peer) : std::nullopt;
-    link_history_.add_result(traffic_rate < busy_link_bytes_per_second ? *result : LinkTester::Result{result->peer},
-                             now);
+    // A queue delays every echo, and a loss only some.
+    const bool is_lossy = now < loss_end_time_ && result->shortest_echo < slow_test_duration / round_trips_per_test;
+    const bool may_be_queued =
+        result->duration >= slow_test_duration / 2 && traffic_rate >= busy_link_bytes_per_second && !is_lossy;
+    link_history_.add_result(may_be_queued ? LinkTester::Result{result->peer} : *result, now);
   }
   const Duration min_duration = std::max(min_slow_link_duration, node_.config.failure_timeout);
   link_history_.fill_report(node_.config.id, min_duration, report_);
@@ -101,6 +108,17 @@ void HealthMonitor::check_link(const std::vector<NodeId>& partners, const Exclus
   next_test_time_ = now + link_test_interval;
   traffic_bytes_ = node_.host.read_link_traffic();
   traffic_time_ = now;
+}
+
+// Heartbeats are few, so half a minute may pass before a loss of 10% delays one.
+void HealthMonitor::check_retransmissions() {
+  const Duration now = node_.get_time();
+  if (now < next_count_time_) return;
+  next_count_time_ = now + retransmission_interval;
+  const std::uint64_t count = node_.host.read_retransmission_count();
+  if (count - std::exchange(retransmission_count_, count).value_or(count) < min_retransmission_count) return;
+  loss_end_time_ = now + link_request_duration;
+  request_link_tests();
 }
 
 void HealthMonitor::check_disk(bool is_test_needed) {
@@ -174,6 +192,7 @@ void HealthMonitor::handle_tick(const std::vector<Member>& active_nodes, const E
                                         : record.task_count < state.history.acknowledged_task_count);
   });
   check_program();
+  check_retransmissions();
   if (request.should_test_links) request_link_tests();
   check_disk(request.is_checkpoint_late);
   if (exclusion == nullptr) reached_peer_.reset();

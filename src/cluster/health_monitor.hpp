@@ -37,6 +37,7 @@ class HealthMonitor {
   /// `exclusion` is set if this node must pass a test to end it.
   void check_link(const std::vector<NodeId>& partners, const Exclusion* exclusion);
   [[nodiscard]] bool has_passed_link_test(const Exclusion& exclusion) const;
+  void check_retransmissions();
   void check_disk(bool is_test_needed);
   void check_threads(bool is_test_needed);
   void check_program();
@@ -52,6 +53,9 @@ class HealthMonitor {
   std::optional<NodeId> reached_peer_;  ///< Of the last link test, if that was complete.
   std::uint64_t traffic_bytes_ = 0;     ///< Host::read_link_traffic() at `traffic_time_`.
   Duration traffic_time_{0};
+  std::optional<std::uint64_t> retransmission_count_;
+  Duration next_count_time_ = Duration::min();
+  Duration loss_end_time_ = Duration::min();  ///< Until then, the machine counts as losing packets.
 
   std::optional<BlockedThread> blocked_thread_;
   Duration next_scan_time_ = Duration::min();

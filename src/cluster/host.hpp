@@ -135,6 +135,8 @@ class Host {
   virtual std::optional<BlockedThread> find_blocked_thread() { return std::nullopt; }
   /// The bytes that this machine has sent and received so far.
   virtual std::uint64_t read_link_traffic() { return 0; }
+  /// The TCP segments that this machine has retransmitted so far.
+  virtual std::uint64_t read_retransmission_count() { return 0; }
   /// Returns an output on this machine that only a branch which `forks` have left has written, or an empty string. The
   /// checkpoints of the present branch do not cover it. Blocks for the disk, and throws std::system_error.
   virtual std::string find_other_branch_output(const std::string& /*run_id*/,

@@ -82,7 +82,7 @@ LinkTester::Result LinkTester::run_test(NodeId peer, const Address& address, int
   };
   Result result{peer};
   std::optional<Duration> peer_delay = exchange_frame(connection, clock.get_time() + timeout);
-  if (const Duration duration = take_elapsed_time(); !peer_delay) result.duration = duration;
+  (peer_delay ? result.shortest_echo : result.duration) = take_elapsed_time();
   for (int count = 0; peer_delay && count < round_trip_count && result.duration < slow_test_duration; ++count) {
     clock.sleep_for(echo_pause);
     if (const Duration delay = take_elapsed_time() - echo_pause; delay >= min_suspension_duration) {
@@ -90,8 +90,10 @@ LinkTester::Result LinkTester::run_test(NodeId peer, const Address& address, int
       result.is_suspended = true;
     }
     const Duration previous_delay = *std::exchange(peer_delay, exchange_frame(connection, clock.get_time() + timeout));
-    result.duration +=
+    const Duration echo_duration =
         std::max(Duration::zero(), take_elapsed_time() - (peer_delay.value_or(previous_delay) - previous_delay));
+    result.duration += echo_duration;
+    if (peer_delay) result.shortest_echo = std::min(result.shortest_echo, echo_duration);
   }
   result.is_complete = peer_delay.has_value();
   if (!peer_delay) {

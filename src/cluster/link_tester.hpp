@@ -24,7 +24,8 @@ class LinkTester {
     NodeId peer = 0;
     Duration duration{0};  ///< Without the pauses, and the time for which either end has waited for a core.
     bool is_complete = false;
-    bool is_suspended = false;  ///< `duration` includes a time in which this process did not run.
+    bool is_suspended = false;                 ///< `duration` includes a time in which this process did not run.
+    Duration shortest_echo = Duration::max();  ///< Including the one that opens the connection.
   };
 
   LinkTester(Platform& platform, Credentials credentials);

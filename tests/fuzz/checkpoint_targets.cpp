@@ -43,7 +43,9 @@ cluster::NodeState create_state() {
   checkpoint.record = encode_commit_record(create_record());
   checkpoint.lineage.epoch = 1;
   checkpoint.lineage.commands.push_back({1, "command"});
-  return {2, 1, 0, checkpoint, {}, 3, 4};
+  cluster::NodeState state{2, 1, 0, checkpoint, {}, 3, 4};
+  state.output_epoch = 1;  // load_state() migrates a state of rank 0 without one.
+  return state;
 }
 
 /// Holds a valid pack and agent state, which each input overwrites.

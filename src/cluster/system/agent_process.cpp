@@ -184,6 +184,7 @@ class SystemHost final : public Host {
 
   std::optional<BlockedThread> find_blocked_thread() override { return thread_scanner_.scan_threads(); }
   std::uint64_t read_link_traffic() override { return read_interface_traffic(); }
+  std::uint64_t read_retransmission_count() override { return read_tcp_retransmission_count(); }
 
   std::optional<MembershipRequest> take_membership_request() override {
     has_agent_run_ = true;

@@ -24,6 +24,20 @@ std::optional<BlockedThread> BlockedThreadScanner::scan_threads() {
   return longest;
 }
 
+std::uint64_t read_tcp_retransmission_count() {
+  std::ifstream file("/proc/net/snmp");
+  // Each protocol has a line of names, and one of values.
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    if (!names.starts_with("Tcp:")) continue;
+    std::istringstream name_stream(names);
+    std::istringstream value_stream(values);
+    for (std::string name, value; name_stream >> name && value_stream >> value;) {
+      if (name == "RetransSegs") return std::stoull(value);
+    }
+  }
+  return 0;
+}
+
 std::uint64_t read_interface_traffic() {
   constexpr std::size_t sent_bytes_index = 8;
   std::ifstream table("/proc/net/dev");

@@ -20,5 +20,6 @@ class BlockedThreadScanner {
 
 /// The bytes that the interfaces of this network namespace have received and sent, without the loopback.
 std::uint64_t read_interface_traffic();
+std::uint64_t read_tcp_retransmission_count();
 
 }  // namespace reprise::cluster
