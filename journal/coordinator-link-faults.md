@@ -15,3 +15,6 @@ silent now: the coordinator would blame itself for a lost rack. Waiting for the 
 **Tests.** The schedule `coordinator_link` failed in 110 of 200 seeds before. Seed 7038, and `LinkHistory.DoesNotAddUpTheRareLossesOfAHealthyNetwork`.
 
 **Cost.** 8 bytes in each heartbeat. A refused succession is followed by an election.
+
+**Still open.** Seed 123 of the first 300 failed on the final code. The spare that rank 1's request names as the root stayed outside the coordinator's own succession, presumably because it had promised that request. It then won an election
+without the healthy coordinator, which returned as a spare. The result was not checked beyond that point. It was found too late for a fix, and has no test, since the seed changes with any change of the messages.
