@@ -15,6 +15,7 @@ Each argument gives two histories in which the deciding nodes observe the same, 
 A second run on empty disks needed no partition, since a start takes less than the half second between two invitations. It then ignored them, and both runs went on to their ends.
 It now ends at the first invitation of a run with equal arguments (`members-second-run-outlasts-cut`). What it has written until then stays. Waiting for an invitation before each first start was rejected: it costs every run that time, and a late packet still defeats it.
 The first version of that rule was symmetric, and a model acting as a tester made the second run invite and end the first (`members-second-run-ends-first-run`). Only the run with the lower run time ends now, so none does if the first has been resumed since.
+The same tester showed that a run which no machine has joined sends no invitations, so a second one outlasts the cut. Inviting in every run is the likely fix, and was not tried.
 Rolled-back disks have the run's own id, so their epoch cannot tell the invitation from that of a deposed coordinator, and goes on.
 
 The refusal that reached a restarted agent with the same id had been fixed by e41ea955 without a test. `EpochSearch.IgnoresTheRefusalOfAnotherAgentWithItsId` is that test.
