@@ -13,7 +13,7 @@ namespace {
 /// A process may poll the file for the whole run.
 constexpr std::uint64_t max_call_count = 64;
 /// The writer may not make the call.
-constexpr std::uint64_t writer_timeout_milliseconds = 30'000;
+constexpr std::uint64_t call_timeout_milliseconds = 30'000;
 
 void publish_value(FileView& view, const std::string& name, std::uint64_t value) {
   WriterNotes* notes = view.get_options().writer_notes;
@@ -47,7 +47,7 @@ std::optional<Fingerprint> JobOutput::match_writer(const FileState& file, const 
   }
   const std::optional<std::uint64_t> size = find_value(view_, name + "-size");
   const std::optional<std::uint64_t> time = find_value(view_, name + "-time");
-  if ((!size || !time) && access.waited_milliseconds < writer_timeout_milliseconds) throw RetryRequest{};
+  if ((!size || !time) && access.waited_milliseconds < call_timeout_milliseconds) throw RetryRequest{};
   call_count_ = size && time ? call_count_ + 1 : max_call_count;
   // Another machine may have its own file at that path. A network file system revalidates the size at an opening.
   if (!size || !time || read_attributes(open_location(file, O_RDONLY)).size < *size) return std::nullopt;

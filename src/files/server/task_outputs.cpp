@@ -414,7 +414,7 @@ std::string TaskOutputs::resolve_deferrable_pattern(const OutputDeclaration& out
   if (directory.source == FileSource::direct || directory.source == FileSource::output ||
       directory.path.find("{}") != std::string::npos)
     return "";
-  const std::string pattern = directory.path + '/' + get_file_name(output.path);
+  std::string pattern = directory.path + '/' + get_file_name(output.path);
   // The program may use the target of a link without the path of its point.
   for (std::uint64_t point = 0; point < output.point_count; ++point) {
     if (read_attributes(format_point_path(pattern, output.point_count, point)).kind == FileKind::symlink) return "";
@@ -436,6 +436,18 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     if (overlay_.contains(directory)) overlay_.set_visible_time(directory, time);
   });
 } catch (const std::system_error&) {  // As in add_points().
+}
+
+void TaskOutputs::note_replaced_input(const FileState& file, bool is_noticeable, std::uint64_t position) {
+  const PathUsage& usage = usages_.use_path(file.path);
+  if (!usage.is_read_by_program) return;
+  if (is_noticeable && !file.is_kept) replaced_inputs_.emplace_back(file, position);
+  // The program has read the original, and has removed or replaced it.
+  if (file.source != FileSource::program || usage.output.last_version != 0) return;
+  const FileState original = view_.find_original(file.path);
+  if (original.kind == FileKind::regular && !original.is_kept &&
+      usages_.use_path(file.path).original_attributes == original)
+    replaced_inputs_.emplace_back(original, position);
 }
 
 void TaskOutputs::add_points(const OutputDeclaration& output, std::uint64_t first_point, std::uint64_t end_point,
@@ -484,16 +496,7 @@ void TaskOutputs::add_points(const OutputDeclaration& output, std::uint64_t firs
     }
     is_observed |= is_noticeable && usages_.is_listed(get_parent_path(file.path));
     is_observed |= is_unentered_history ? file.is_kept : is_used || is_task_input;
-    if (!should_keep_versions && is_noticeable && !file.is_kept && usages_.use_path(file.path).is_read_by_program)
-      replaced_inputs_.emplace_back(file, output.position);
-    // The program has read the original, and has removed or replaced it.
-    if (!should_keep_versions && file.source == FileSource::program && usages_.use_path(file.path).is_read_by_program &&
-        usages_.use_path(file.path).output.last_version == 0) {
-      if (const FileState original = view_.find_original(file.path);
-          original.kind == FileKind::regular && !original.is_kept &&
-          usages_.use_path(file.path).original_attributes == original)
-        replaced_inputs_.emplace_back(original, output.position);
-    }
+    if (!should_keep_versions) note_replaced_input(file, is_noticeable, output.position);
 
     const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
     editor_.keep_before_output(file, end_position);

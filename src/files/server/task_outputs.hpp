@@ -96,6 +96,7 @@ class TaskOutputs {
   /// The path of `output` without symbolic links, if the view may defer its points. Otherwise an empty text.
   std::string resolve_deferrable_pattern(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
+  void note_replaced_input(const FileState& file, bool is_noticeable, std::uint64_t position);
   void add_points(const OutputDeclaration& output, std::uint64_t first_point, std::uint64_t end_point,
                   bool should_keep_versions);
 
