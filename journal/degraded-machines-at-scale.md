@@ -17,7 +17,7 @@ f21bded12124f6b1, as did one without faults. No sequential run of that size was 
 | One domain's disks have 20 operations/s | A checkpoint every 20 s | Gaps of 24, 15 and 28 s | One gap of 16 s, then 6 to 7 s |
 | 123 machines return to 82 | A stall of 5 s; tiles within 60 s | [No checkpoint for 36 s](bug-returned-machines-delay-checkpoints.md); then a stall of over 5 s | A stall of about 2 s, half the rate for 15 s, and twice the rate after 37 s |
 | `--resume` with all voters | 5 s | The epoch after 1.3 s; steps after 9 s | The epoch after 2 s. The run had already ended |
-| None | No exclusion in 5 minutes | | None in 211 s; P5RESULT |
+| None | No exclusion in 5 minutes | | None in 211 s; with the next section's change, none in a run of 38,000 steps and 388 s, whose checksum has no reference |
 
 No healthy node was excluded in any run.
 
@@ -30,9 +30,10 @@ A build that logged each test showed two causes.
 
 Now a fast test always counts. Eight retransmissions in a second start tests, and a slow test of such a machine counts if one of its echoes was quick, which rules out a standing queue.
 
-**A wrong guess.** The first version required 2% of the segments to be retransmitted. It never fired: the lossy machine retransmitted about 25 of 10,000 a second, because the kernel's total includes other interfaces. Healthy ones retransmitted up to 3.
+**A wrong guess.** The first version required 2% of the segments to be retransmitted. It never fired: the lossy machine retransmitted about 25 of 10,000 a second, because the kernel's total includes other interfaces. One healthy machine retransmitted up to 3.
 
 **Result.** Three lossy machines in turn were excluded after 16, 15 and 14 s. In the first two, 80% of the rate was back after 19 to 24 s, and the third took longer, so this target is **not reliably met**. Most of the 15 s is the rule that a link must be slow for the
-maximum failure timeout, which is 10 s at this size. **Cost:** each agent reads `/proc/net/snmp` once a second, and about a third of the machines ran tests at some time in that run, most of them as peers of a lossy one.
+maximum failure timeout, which is 10 s at this size. **Cost:** each agent reads `/proc/net/snmp` once a second, and healthy machines cross the threshold too: without faults, 130 of 205 did at some time in 388 s, and the run had 2,271 tests.
+That run made 99 steps/s, and an earlier one without the change 115. They did not alternate, and the machines drift by as much, so the effect on the rate is unknown. These runs used a build that also logged each test.
 
 **Test.** `gray-lossy-busy-link-keeps-rank`, which is a timed case. The simulator has no retransmission counts.
