@@ -393,14 +393,16 @@ Case: sites-resume-after-kill-drops-changed-lines. Found by a model tester of th
 
 ## Other ranks read the file of the job's output without its last lines
 
-Case: streams-job-output-differs-between-nodes. Found by a model tester of the part `streams`.
+Case: streams-job-output-differs-between-nodes, which is expected to stop. Found by a model tester of the part `streams`.
 
 **Symptom.** `./model; echo converged; grep -q converged job.out` ends with status 1. `echo start; cp job.out header.txt; ./model` stops because
 that input differs between nodes. It does so more often since [rank 0 waits](bugs-printed-lines.md#a-script-that-copies-the-jobs-output-file-gets-it-without-the-last-lines), where all nodes used to copy an empty file.
 
 **Cause.** The file has the lines of rank 0, and another rank reads it at an unrelated moment.
 
-**Fix.** Rank 0 notes the size and the time at each of its first 64 calls on the file. The call with the same number on another node waits for that note, and gets a private prefix, as a fast-forward does for a grown input.
+**Open; the following fix (1ec27ef1) is reverted.** A tester found that it stalled a run for 30 s if `main` looked the file up in each step (`streams-lookup-of-job-output-stalls`): rank 0 seems to need the node that waits for its note.
+
+Rank 0 notes the size and the time at each of its first 64 calls on the file. The call with the same number on another node waits for that note, and gets a private prefix, as a fast-forward does for a grown input.
 
 **Failed attempt.** With the notes in the journal alone, a node on another disk waited out the timeout of 30 s. Between machines, they now take the agents' tree.
 

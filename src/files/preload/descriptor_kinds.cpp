@@ -101,8 +101,11 @@ void share_with_task(int descriptor) {
 void share_inherited_descriptors() {
   if (!is_in_task()) return;
   visit_open_descriptors([](int descriptor) {
-    if (syscall(SYS_fcntl, descriptor, F_GETFD) == 0 && !get_descriptor_kind(descriptor).is_from_library)
-      share_with_task(descriptor);
+    const DescriptorKind kind = get_descriptor_kind(descriptor);
+    if (syscall(SYS_fcntl, descriptor, F_GETFD) != 0 || kind.is_from_library) return;
+    // The new program does not know that its reads are watched.
+    if (descriptor > STDERR_FILENO && kind.is_from_task) report_first_read(descriptor);
+    share_with_task(descriptor);
   });
 }
 

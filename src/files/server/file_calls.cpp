@@ -200,18 +200,15 @@ FileState FileCalls::recall_task_file(FileState file, const Access& access) {
 
 FileState FileCalls::hide_appended_data(FileState file, const Access& access) {
   if (access.caller.scope != Scope::program || !view_.is_input(file)) return file;
-  std::optional<Fingerprint> prefix = view_.get_later_changes().find_read_prefix(file);
-  if (!prefix) prefix = job_output_.match_writer(file, access);
+  const std::optional<Fingerprint> prefix = view_.get_later_changes().find_read_prefix(file);
   if (!prefix) return file;
   const Descriptor content = open_location(file, O_RDONLY);
   file.size = prefix->size;
   file.modification_time = prefix->modification_time;
   std::string& location = prefix_locations_[file.first_path];
-  if (location.empty()) location = editor_.get_private_files().allocate_location();
-  // A later call may see more of the job's output, in the same inode.
-  if (const FileAttributes copy = read_attributes(location); !copy.exists() || copy.size < file.size) {
-    copy_range(content, copy.size, file.size - copy.size, open_path(location, O_WRONLY | O_CREAT, S_IRUSR | S_IWUSR),
-               copy.size);
+  if (location.empty()) {
+    location = editor_.get_private_files().allocate_location();
+    copy_range(content, 0, file.size, open_path(location, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR), 0);
     set_attributes(location, file);
   }
   file.location = location;

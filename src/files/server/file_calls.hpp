@@ -3,7 +3,6 @@
 #include "files/separation.hpp"
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
-#include "files/server/job_output.hpp"
 #include "files/server/program_fifos.hpp"
 #include "files/server/task_appends.hpp"
 #include "files/server/task_updates.hpp"
@@ -106,7 +105,7 @@ class FileCalls {
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
   /// Returns the absent `file`, or a placeholder if it is a task's that the writer has removed at this position.
   FileState recall_task_file(FileState file, const Access& access);
-  /// See LaterChanges::find_read_prefix() and JobOutput. The result is for reading only.
+  /// See LaterChanges::find_read_prefix(). The result is for reading only.
   FileState hide_appended_data(FileState file, const Access& access);
   /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
   FileState resolve_name(const std::string& path, const Access& access);
@@ -169,7 +168,6 @@ class FileCalls {
   std::map<FileId, VisibleTime> read_times_;  ///< Of the files that were opened for reading.
   std::map<FileId, FileState> read_files_;    ///< The originals and outputs that code outside tasks has opened.
   std::set<std::string> staged_mode_paths_;
-  JobOutput job_output_{view_};
   std::map<std::string, std::string> prefix_locations_;  ///< Of hide_appended_data(), by the original's path.
 };
 

@@ -5,6 +5,8 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <ranges>
+
 #include "files/server/file_view.hpp"
 
 namespace reprise::files {
@@ -14,8 +16,8 @@ constexpr const char* use_note_name = "has-task-file-uses";
 /// Of the note with the position from which the first use no longer describes the later ones.
 constexpr const char* change_suffix = "-changed";
 constexpr const char* event_log_name = "task-file-events";
-/// The two parts of an EventKey, and the size of the file.
-using Event = std::array<std::uint64_t, 3>;
+/// The two parts of an EventKey, the size of the file, and the writer's epoch.
+using Event = std::array<std::uint64_t, 4>;
 
 }  // namespace
 
@@ -52,7 +54,7 @@ TaskFileUses::EventKey TaskFileUses::get_event_key(EventKind kind, const std::st
 void TaskFileUses::add_event(EventKind kind, const FileState& file, std::uint64_t position) {
   const std::string path = view_.get_journal().get_note_path(event_log_name);
   const Descriptor log = open_path(path, O_WRONLY | O_CREAT, S_IRUSR | S_IWUSR);
-  const Event event{position, get_event_key(kind, file.path, position).second, file.size};
+  const Event event{position, get_event_key(kind, file.path, position).second, file.size, view_.get_role().epoch};
   // This overwrites a torn event.
   const auto offset = static_cast<off_t>(read_attributes(log).size / sizeof event * sizeof event);
   if (check_system_call(pwrite(log.get(), event.data(), sizeof event, offset), "write") != sizeof event)
@@ -66,12 +68,16 @@ std::optional<std::uint64_t> TaskFileUses::find_event(EventKind kind, const std:
   for (std::size_t offset = 0; offset + sizeof(Event) <= bytes.size(); offset += sizeof(Event)) {
     Event event;
     std::memcpy(event.data(), &bytes[offset], sizeof event);
-    events_[{event[0], event[1]}] = event[2];
+    events_[{event[0], event[1]}][event[3]] = event[2];
     log_offset_ += sizeof event;
   }
   events_.erase(events_.begin(), events_.lower_bound({position, 0}));
   const auto event = events_.find(get_event_key(kind, path, position));
-  return event != events_.end() ? std::optional(event->second) : std::nullopt;
+  if (event == events_.end()) return std::nullopt;
+  for (const auto& [epoch, size] : std::views::reverse(event->second)) {
+    if (!view_.get_journal().is_of_other_branch(epoch, position)) return size;
+  }
+  return std::nullopt;
 }
 
 std::uint64_t TaskFileUses::repeat_size(const FileState& file, std::uint64_t position) {

@@ -40,9 +40,9 @@ class TaskFileUses {
   FileView& view_;
   std::uint64_t epoch_ = 0;  ///< In which `has_uses_` was read.
   bool has_uses_ = false;
-  std::map<std::string, std::optional<std::uint64_t>> sizes_;  ///< The last results of repeat_size(), by path.
-  std::map<EventKey, std::uint64_t> events_;
-  std::uint64_t log_offset_ = 0;  ///< Up to which `events_` has been read.
+  std::map<std::string, std::optional<std::uint64_t>> sizes_;          ///< The last results of repeat_size(), by path.
+  std::map<EventKey, std::map<std::uint64_t, std::uint64_t>> events_;  ///< The sizes by epoch.
+  std::uint64_t log_offset_ = 0;                                       ///< Up to which `events_` has been read.
 };
 
 }  // namespace reprise::files

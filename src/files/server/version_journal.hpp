@@ -71,6 +71,11 @@ class VersionJournal {
   /// The process is in `epoch`, and sees the versions of the branch of `checkpoint`.
   void select_start(std::uint64_t epoch, CheckpointKey checkpoint);
   [[nodiscard]] const EpochTree& get_epoch_tree() const { return epoch_tree_; }
+  /// Whether `epoch` has executed the code at `position` in another history than the one that the process repeats.
+  [[nodiscard]] bool is_of_other_branch(std::uint64_t epoch, std::uint64_t position) const {
+    return position < start_checkpoint_.position && !epoch_tree_.is_ancestor({position, epoch}, start_checkpoint_) &&
+           !epoch_tree_.is_ancestor({position + 1, epoch}, start_checkpoint_);
+  }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
   /// Whether this case is a copy that has a file of its own in the place of `path`, outside its working directory.
